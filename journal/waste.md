@@ -122,5 +122,20 @@ A download kept two spare circuits to its end, although it neither grows nor res
 | **and no spares near the end** | 96.8 | 97.3 |
 | the same, with two copies of every introduction again | 101.4 | |
 
-**A larger leak remains.** On seed 1 the public seeder says FULL during the crowd's first burst, although it then sends only 14 of its 25 Mbit/s. Readers believe that for ten seconds, open 97 connections to hidden peers, and
-slowly move back. That is six connections a download, with their circuits, and probably why relayed bytes are 5.6-5.7 here, where other builds had 5.0-5.5.
+## A public seeder that was left half idle
+
+On `full`, the public seeder sent 14 of its 25 Mbit/s, while readers opened six connections each to hidden peers. We blamed its FULL, which it said for 1.5 s during the crowd's first pieces, and which
+readers believe for ten. That was only the trigger. A trace showed readers then closing all but two of their connections to it, and coming back at one connection in 13 s.
+
+Two is the limit for a full *origin*. A peer counted as one if it had a piece that the incomplete peers lacked, which is true of every whole seeder in a young swarm, however many there are. The same mistake
+protected the last connection to each hidden seeder from being replaced. Now:
+
+- A peer is irreplaceable only if no other whole copy is known.
+- A seeder says FULL only after its uplink has been full for 2 s.
+- A flowing download makes no trial with under 20 s left. Each finished download used to draw a trial from all the others, most of them about to finish.
+- A further introduction to a peer that has one pending goes in one copy less.
+
+| `full` | relayed bytes | circuits for each download | Mbit/s |
+|---|---|---|---|
+| before, seeds 1 to 3 | 5.66, 5.61, 5.22 | 97, 97, 93 | 1.17, 1.24, 1.32 |
+| all four, seeds 1 to 4 | 4.73, 4.97, 4.81, 4.99 | 89, 86, 83, 86 | 1.42, 1.45, 1.37, 1.45 |

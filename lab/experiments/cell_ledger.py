@@ -84,7 +84,7 @@ def label_cells_where_made() -> None:
             Current.making = purpose
             return original(self, *arguments)
 
-    @wraps(Circuit, "_wrap")
+    @wraps(Circuit, "_add_layers")
     def wrap(self, original, command, payload, now):
         purposes = {END_TO_END_DATA_COMMAND: Current.making, PING_COMMAND: "pings of circuits"}
         purpose = purposes.get(command, "lookups, introductions and padding")

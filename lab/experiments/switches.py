@@ -18,7 +18,7 @@ import pytest
 Switch = Callable[[pytest.MonkeyPatch], None]
 
 SCHEDULER, ENDGAME = "swarm.download.scheduler", "swarm.download.endgame"
-CONNECTION, PICKER = "swarm.download.connection", "swarm.download.picker"
+CONNECTION = "swarm.download.connection"
 SEEDING, UPLOAD = "swarm.upload.seeding", "swarm.upload.connection"
 SPARES, LOOKUP = "rendezvous.client.circuit_pool", "rendezvous.client.lookup"
 DIALLER, POOL = "swarm.download.dialler", "swarm.download.connection_pool"
@@ -80,7 +80,7 @@ RULES: dict[str, Switch] = {
     "last-seconds": edit(
         MULTIPATH, "MultipathController.update_connection_target", "tuning.min_time_left_s", "0"
     ),
-    "rarities": edit(PICKER, "PiecePicker.has_unique_pieces", "bool(self.in_swarm and", "bool(False and"),
+    "rarities": edit(SCHEDULER, "RequestScheduler._work_for", "has & ~picker.in_swarm", "0"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
     "help": edit(
         ENDGAME, "rebalance_endgame_requests", "_steal_work(table, connection, slowest, now)", "pass"
@@ -94,12 +94,6 @@ RULES: dict[str, Switch] = {
     "make-way": edit(ENDGAME, "prioritise_playback", "connection.hurry(awaited, now)", "pass"),
     "least-overlap": edit(
         SPARES, "CircuitPool.take_best_spare", "for circuit in in_use", "for circuit in ()"
-    ),
-    "early-line": edit(
-        "swarm.download.fetch",
-        "PieceFetcher._wait_in_line",
-        "table.parcels_left >",
-        "self._manifest.piece_count > table.parcels_left >",
     ),
     "slow-start": constant(CONNECTION, "SLOW_START_EXIT_CHUNKS", 0),
     "merits": constant(SEEDING, "DELIVERY_WEIGHT_EXPONENT", 0),

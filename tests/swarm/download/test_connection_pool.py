@@ -140,6 +140,25 @@ def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, 
     assert sibling.rate == 100
 
 
+@pytest.mark.parametrize(("seconds_left", "is_flowing"), [(10, True), (10, False), (100, True)])
+def test_a_flowing_download_makes_no_trial_that_its_end_would_cut_short(
+    rig, connect, seconds_left, is_flowing
+):
+    rig.add(connect(100))
+    rig.announce_seeder()
+    rig.pool.multipath.time_left_s = seconds_left
+    made = rig.trials(range(60), rig.pool.dialler.progress.on_verified if is_flowing else lambda now: None)
+    assert bool(made) == (seconds_left == 100 or not is_flowing)
+
+
+def test_only_a_peer_that_may_still_serve_counts_as_another_whole_copy(rig):
+    untried = rig.announce_seeder()
+    rig.announce_seeder("partial", complete=False)
+    for name, value in ("failures", 1), ("banned", True), ("last_rate", 0):
+        rig.announce_seeder(name, **{name: value})
+    assert rig.pool.dialler.queue.whole_peers == {untried}
+
+
 def test_a_late_invitation_is_replaced_before_it_fails(rig):
     rig.announce_seeder()
     rig.have_spares()

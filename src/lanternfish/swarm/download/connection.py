@@ -132,7 +132,7 @@ class PeerState:
     served_before: bool = False  # Whether a connection that has since closed delivered anything.
     visits: int = 0  # How often the peer's last connection has closed, since its descriptor changed.
     banned: bool = False
-    irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
+    irreplaceable: bool = False  # Whether the peer is the only known source of some needed pieces.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
     full_until: float = 0
     holdings_messages: TokenBucket = field(default_factory=lambda: TokenBucket(HOLDINGS_MESSAGE_BURST))

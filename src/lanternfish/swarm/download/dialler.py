@@ -31,6 +31,7 @@ TRIALS_PER_S = 0.25
 # While a download flows, it has little to gain. Peers then wait this many times longer for a trial, and a
 # trial that opens a connection costs this many times more.
 FLOWING_THRIFT = 2.5
+TRIAL_REPAID_AFTER_S = 20.0  # It makes none with less time left, since judging one takes half of that.
 # A peer's first trial costs this much less if it goes unanswered, as do all a restarted seeder's old keys.
 ABSENT_NEWCOMER_REFUND = 0.3
 # A stalled download starts at one trial a second, because most stalls end when a broken connection is
@@ -194,6 +195,8 @@ class Dialler:
         if self._is_searching(now):
             rate = 2 ** min(self.progress.stalled_for_s(now), STALL_DOUBLINGS)
         self._trials.burst = max(1, rate)
+        if self.progress.is_flowing(now) and self._multipath.time_left_s < TRIAL_REPAID_AFTER_S:
+            return 0
         affordable = int(self._trials.available_tokens(rate, now))
         return max(0, min(affordable, self._room)) if self._wants_trials and not self._multipath.ration else 0
 
@@ -255,7 +258,7 @@ class Dialler:
         self.progress.on_tried(peer, now)
         if not self._leaves_dearer_connections(peer):
             self._multipath.on_new_path(now)
-        self._introducers.can_wait = self._is_comfortable(now)
+        self._introducers.can_wait = self._is_comfortable(now) or peer.invitations > 1
         rendezvous.invite(
             peer.descriptor,
             self._uri,

@@ -212,8 +212,9 @@ class PieceFetcher(ChunkIntake):
             self._review_at = now + CONNECTION_REVIEW_INTERVAL_S
             peers, picker = self.pool.peers, self.table.picker
             picker.count_availability([s.has for s in peers], [s.taken for s in peers])
+            whole = self.pool.dialler.queue.whole_peers
             for peer in peers:
-                peer.set_irreplaceable(picker.has_unique_pieces(peer.has))
+                peer.set_irreplaceable(picker.has_unique_pieces(peer.has) and whole <= {peer})
             # A pause for the disk is no fault of the peers, and must not count as a stall.
             is_paused = self.table.waits_for_disk() and not self.table.open
             if self.pool.multipath.ration == 0:

@@ -61,6 +61,7 @@ class MultipathController:
         # Whether the download is so slow that lookups and other control traffic would take much of its rate.
         self.is_congested = False
         self.ration: int | None = None  # The size that `turn.py` allows, while the guards have a line.
+        self.time_left_s = math.inf
         self._smoothed_size = float(self.size)
         self._updated_at = self._resampled_at = now
         self._nearly_done = False
@@ -113,8 +114,8 @@ class MultipathController:
         proven = sum(map(self._has_had_trial, active))
         self.has_measured |= 2 * proven >= len(active)
         repaid = chunks_left / tuning.min_chunks_per_connection
-        time_left_s = chunks_left / (fmean(rates) * len(active))
-        self._nearly_done = time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
+        self.time_left_s = chunks_left / (fmean(rates) * len(active))
+        self._nearly_done = self.time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
         if not self.fixed and self.ration is None:
             most = max(self.size, min(repaid, self._growth_limit(rates, proven)))
             wanted = min(self._wanted_size(active, chunks_left, now), most)

@@ -66,6 +66,12 @@ class PeerQueue:
             return None
         return self.peers.setdefault(descriptor.key, PeerState(descriptor, waiting_since=now))
 
+    @property
+    def whole_peers(self) -> set[PeerState]:
+        """The peers that announce every piece, unless they have proved absent or useless."""
+        whole = (peer for peer in self.peers.values() if peer.descriptor.complete)
+        return {peer for peer in whole if not (peer.banned or peer.failures or peer.last_rate == 0)}
+
     def invitable(self, stranded: bool, now: float) -> list[PeerState]:
         """Returns the peers that may have another connection. For `stranded`, see `is_available`."""
         return [

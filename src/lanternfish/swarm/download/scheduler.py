@@ -197,9 +197,8 @@ class RequestScheduler:
 
     def _work_for(self, connection: DownloadConnection) -> PartialPiece | None:
         table, picker, has = self._table, self._table.picker, connection.peer.has
-        if connection.peer.irreplaceable and (rarities := has & ~picker.in_swarm) & picker.unstarted:
-            # A peer that has pieces no other peer has is asked only for those, and for pieces that a player
-            # needs.
+        if (rarities := has & ~picker.in_swarm) & picker.unstarted:
+            # Pieces that incomplete peers have are left to them, unless a player needs them.
             has = rarities | has & picker.preferred
         begun = [
             partial_piece

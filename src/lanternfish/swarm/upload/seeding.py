@@ -65,6 +65,8 @@ FAILING_AFTER_MISSED_ACKS = 0.5
 # The seeder's uplink counts as full above this utilisation. Below it, connections wait for the uplink only by
 # chance.
 FULL_UPLINK_FRACTION = 0.95
+# Downloaders are told only after this long, since a crowd's first requests briefly fill any uplink.
+SAY_FULL_AFTER_S = 2.0
 
 UPLOAD_REVIEW_INTERVAL_S = 0.25
 UPLINK_CHECK_INTERVAL_S = 0.7
@@ -91,6 +93,7 @@ class Seeder:
         self._replacements_for_busiest, self._replacements_for_others = TokenBucket(1), TokenBucket(1)
         self._uplink_check_at = 0.0
         self._is_uplink_full = False
+        self._had_room_at = 0.0
         self._sent_bytes = 0  # The uplink's total of bytes sent, when its utilisation was last checked.
         self._timer = host.timer(self._review)
 
@@ -153,6 +156,8 @@ class Seeder:
                 now - self._uplink_check_at + UPLINK_CHECK_INTERVAL_S
             )
             self._uplink_check_at = now + UPLINK_CHECK_INTERVAL_S
+            if not self._is_uplink_full:
+                self._had_room_at = now
             while (
                 sum(connection.unacknowledged_chunks for connection in self._connections)
                 > MAX_CHUNKS_IN_FLIGHT
@@ -162,7 +167,8 @@ class Seeder:
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
             for connection in self._connections:
-                if self._is_uplink_full and 2 * waited[connection.token] > established[connection.token]:
+                is_held_back = 2 * waited[connection.token] > established[connection.token]
+                if is_held_back and now > self._had_room_at + SAY_FULL_AFTER_S:
                     connection.report_uplink_full(now)
         if self._connections:
             self._timer.set(now + UPLOAD_REVIEW_INTERVAL_S)
