@@ -101,10 +101,13 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
 def test_rot_during_a_long_wait_for_the_last_pieces_is_found(pieces_per_s, monkeypatch):
     # With a slow disk, reading back begins before the end.
     monkeypatch.setattr(piece_writer, "SLOW_DISK_PIECES_PER_S", pieces_per_s)
-    world, _, reader = halfway(2)
+    world, seeder, reader = halfway(2)
+    # One piece is held back until the cut, or the last few might arrive together and leave no wait.
+    seeder.seedings[0].remove_held_pieces(1 << 18)
     world.sim.run_until(lambda: not reader.download.store.pieces_awaiting_audit(), step=0.01)
     piece = min(reader.download.held)
     reader.machine.cut()
+    seeder.seedings[0].add_held_pieces(1 << 18, world.sim.now)
     world.sim.after(60, reader.machine.heal)
     files = [
         (entry.size, parts)
