@@ -30,8 +30,8 @@ def circuits_of_a_start(monkeypatch) -> dict[int, list]:
     return paths
 
 
-def test_six_invitations_to_one_seeder_take_five_circuits(monkeypatch):
-    assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 5
+def test_six_invitations_to_one_seeder_take_four_circuits(monkeypatch):
+    assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 4
 
 
 def test_a_download_that_flows_sends_one_copy_of_an_introduction(monkeypatch):
