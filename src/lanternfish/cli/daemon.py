@@ -195,7 +195,11 @@ def _check(transfer: dict[str, Any]) -> str | None:
     state = last["state"]
     if last.get("differs_from_link") and state not in ("damaged", "failed"):
         state = "passed, but its files now differ from its link"
-    return f"Checked {last['time'][:10]}{scope}: {state}" + f"; {last['message']}" * bool(last["message"])
+    messages = [
+        last["message"],
+        *(f"{one['path']}: {one['message']}" for one in last.get("other_failures", ())),
+    ]
+    return "; ".join([f"Checked {last['time'][:10]}{scope}: {state}", *filter(None, messages)])
 
 
 def _amount(transfer: dict[str, Any]) -> str:

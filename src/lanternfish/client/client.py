@@ -121,7 +121,7 @@ class Client:
         self.repairing: list[str] = []  # The link of each repair that is under way.
         self._sides = SideChooser(keep_circuits_ready_s)
         self._closed = False
-        self._reason_to_suspend: WaitingEvent | None = None
+        self.reason_to_suspend: WaitingEvent | None = None
         self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
         self._waits = Waits(self.repairing)
         self._table = TaskTable(self, self._waits.forget)
@@ -362,7 +362,7 @@ class Client:
 
         One-shot tasks that need the network fail while the client is suspended.
         """
-        self._reason_to_suspend = reason
+        self.reason_to_suspend = reason
         self._waits.suspended_at = now
         if reason:
             self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
@@ -372,7 +372,7 @@ class Client:
     def _suspension(self) -> WaitingEvent | None:
         if self.is_unconfirmed:
             return WAITING_FOR_CONFIRMATION
-        return self._reason_to_suspend if self._user else WAITING_FOR_NETWORK
+        return self.reason_to_suspend if self._user else WAITING_FOR_NETWORK
 
     def schedule_reconcile(self) -> None:
         """Schedules a reconciliation, because a task's state has changed and a queued task may now run."""

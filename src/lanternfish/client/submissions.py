@@ -77,11 +77,6 @@ async def store_change(client: TaskContext, task: TransferTask, request: request
     discards = isinstance(request, requests.RemoveTransfer) and request.discard
     if discards and any(map(task.may_write_to_collection, client.repairing)):
         raise Refused("This download is being repaired. Discard it after the repair has finished.")
-    if isinstance(request, requests.AddFilesToDownload):
-        if not (isinstance(task, DownloadTask) and task.manifest):
-            raise Refused("Files can be chosen only in a download whose list of files has arrived.")
-        if request.files and max(request.files) >= len(task.manifest.files):
-            raise Refused("There is no file with that index. Choose from what `files` lists.")
     places: set[str] = set()
     if isinstance(request, requests.RemoveTransfer):
         places.update(task.collection_paths, client.choices.paths_scheduled_by(task.id))

@@ -30,6 +30,7 @@ from lanternfish.library.validation import (
     parse_citation,
     with_absolute_log_path,
 )
+from lanternfish.manifest import Manifest
 from lanternfish.manifest.names import composed
 from lanternfish.runtime.errors import Refused, describe_os_error
 
@@ -151,8 +152,16 @@ class Api:
         return found[0]
 
     async def _change(self, request: requests.TransferChange) -> dict[str, Any]:
-        task, round = await self._client.change_transfer(replace(request, id=self._find(request.id).id))
+        task = self._find(request.id)
+        if isinstance(request, requests.AddFilesToDownload):
+            if not (manifest := self._manifest_of(task)):
+                raise Refused("Files can be chosen only in a download whose list of files has arrived.")
+            require_listed_files(manifest, request.files)
+        task, round = await self._client.change_transfer(replace(request, id=task.id))
         return {"id": task.id, "round": round}
+
+    def _manifest_of(self, task: TransferTask) -> Manifest | None:
+        return task.manifest
 
     async def _resolve(self, query: ResolveLink) -> dict[str, Any]:
         from lanternfish.client.tasks.citations import resolve_link
@@ -226,6 +235,11 @@ class Api:
         from lanternfish.client.tasks.verify import inspect
 
         return self._client.start_one_shot(partial(inspect, Path(path), options), None)
+
+
+def require_listed_files(manifest: Manifest, indices: list[int] | None) -> None:
+    if indices and max(indices) >= len(manifest.files):
+        raise Refused("There is no file with that index. Choose from what `files` lists.")
 
 
 def decode_request(kind: type[Request], params: dict[str, Any]) -> Any:

@@ -27,7 +27,7 @@ from lanternfish.archive.search import (
 from lanternfish.client.client import Client
 from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.catalogue_update import update_catalogues
-from lanternfish.client.tasks.seeder_counts import count_seeders
+from lanternfish.client.tasks.seeder_counts import SeederCount, count_seeders
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.daemon.api import UPDATE_TIMEOUT_S
 from lanternfish.daemon.views import media_kind_of_file
@@ -107,7 +107,7 @@ class CatalogueService:
     def __init__(self, client: Client) -> None:
         self.seeders: dict[str, int] = {}  # The most recently counted number of seeders, by collection link.
         # The same for the collections that this node seeds, counting only seeders that have every piece.
-        self.complete_seeders: dict[str, int] = {}
+        self.complete_seeders: dict[str, SeederCount] = {}
         # Listed collections' titles, by link. Another thread adds to the mapping, or replaces it at once.
         self._titles: dict[str, str | None] = {}
         self._has_every_title = True
@@ -229,7 +229,7 @@ class CatalogueService:
             SEARCH_INDEX_JOB_QUEUE, partial(self._with_index, partial(self._search, asked, shelves))
         )
 
-    async def count_seeders(self, catalogue: str | None) -> None:
+    async def count_seeders(self, catalogue: str | None, *, again: bool = False) -> None:
         """Counts the seeders of every collection in a catalogue, or of every collection that this node seeds.
 
         The whole catalogue is counted because counting only a search's results would reveal the search to
@@ -247,7 +247,8 @@ class CatalogueService:
                 Side.SEED,
                 [link for task in self._client.transfers.values() for link in task.seeded_links],
             )
-        if (links := [link for link in links if self._is_stale(side, link)]) and not self._is_counting(side):
+        links = [link for link in links if again or self._is_stale(side, link)]
+        if links and not self._is_counting(side):
             if side in self._counts:
                 self._client.release_one_shot(self._counts[side], self._host.now)
             for counts in self._counted_at, self.seeders:
@@ -262,8 +263,9 @@ class CatalogueService:
         return side in self._counts and not (self._counts[side].is_finished or self._counts[side].error)
 
     def _is_stale(self, side: Side, link: str) -> bool:
-        counts = self.complete_seeders if side is Side.SEED else self.seeders
-        wait = RECOUNT_SEEDERS_AFTER_S if counts.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
+        whole = self.complete_seeders.get(link)
+        count = (whole and whole.seeders) if side is Side.SEED else self.seeders.get(link)
+        wait = RECOUNT_SEEDERS_AFTER_S if count else RECOUNT_NO_SEEDERS_AFTER_S
         return self._host.now >= self._counted_at.get((side, link), -math.inf) + wait
 
     def _begin_update(self, link: str, patience: float | None = None) -> None:

@@ -184,15 +184,19 @@ class FixityScheduler:
                 result.pop(private, None)
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
+            if result["state"] == "damaged" and result["path"] in self._interrupted:
+                result["message"] = f"{result['message']}. {INTERRUPTED_REMARK}"
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
         is_covered = any(one.transfer == task.id for one in schedules) or (
             len(schedules) == len(paths) and all(one.every for one in schedules)
         )
         running = any(one_shot.is_running and path in paths for one_shot, path in self._paths.items())
-        worst = min(results, key=lambda one: (STATES_WORST_FIRST.index(one["state"]), one["time"] or ""))
-        if worst["state"] == "damaged" and worst["path"] in self._interrupted:
-            worst["message"] = f"{worst['message']}. {INTERRUPTED_REMARK}"
+        worst, *rest = sorted(
+            results, key=lambda one: (STATES_WORST_FIRST.index(one["state"]), one["time"] or "")
+        )
+        others = [one for one in rest if one["state"] in ("damaged", "failed")]
         return worst | {
+            "other_failures": others,
             # A pass is about the inventory, and about the past. It says nothing of what readers can get now.
             "differs_from_link": isinstance(task, SeedingTask) and task.has_unservable_files,
             "repairing": bool(self._repairs_of(paths)),

@@ -20,7 +20,7 @@ from lanternfish.client.submissions import store_moves
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.publish import wait_for_takedown
 from lanternfish.daemon import folders
-from lanternfish.daemon.api import Api, ConfirmHome
+from lanternfish.daemon.api import Api, ConfirmHome, require_listed_files
 from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler
 from lanternfish.daemon.followers import RequestStream
@@ -64,6 +64,7 @@ from lanternfish.library.validation import (
     require_readable_path,
     with_absolute_log_path,
 )
+from lanternfish.manifest import Manifest
 from lanternfish.manifest.citation import Citation, ListedCollection, is_collection_id
 from lanternfish.manifest.names import invalid_name_reason, shown
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
@@ -127,7 +128,9 @@ class DaemonApi(Api):
         self.register_handler(self._look, InspectLink)
         self.register_handler(lambda _: catalogues.describe_subscriptions(), ListCatalogues)
         self.register_handler(catalogues.search, SearchCatalogues)
-        self.register_handler(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
+        self.register_handler(
+            lambda query: catalogues.count_seeders(_catalogue(query), again=query.again), CountSeeders
+        )
         self.register_handler(
             lambda query: host.await_job_unless_silent(
                 PathQueue("browsing", os.path.dirname(query.prefix)),
@@ -155,6 +158,10 @@ class DaemonApi(Api):
     def _link_of(self, which: str) -> str | None:
         return normalise_share_link(which) if which.startswith(SHARE_URI_SCHEME) else self._find(which).link
 
+    def _manifest_of(self, task: TransferTask) -> Manifest | None:
+        """A download that has only just begun lacks the list that its reader has been looking at."""
+        return task.manifest or self.player.manifest_if_known(task.link or "")
+
     # Handlers for requests that change state.
 
     async def _add(self, request: requests.TransferRequest) -> dict[str, Any]:
@@ -162,8 +169,7 @@ class DaemonApi(Api):
             manifest = self.player.manifest_if_known(normalise_share_link(request.link))
             if manifest is None:
                 raise Refused("Call `look` before giving indices in `files`, or name the files in `only`.")
-            if max(request.files) >= len(manifest.files):
-                raise Refused("There is no file with that index. Choose from what `files` lists.")
+            require_listed_files(manifest, request.files)
         task, round = await self._client.add_transfer(request)
         return await self._summary(task) | {"round": round}
 
@@ -274,7 +280,7 @@ class DaemonApi(Api):
         link = normalise_share_link(query.link)
         if query.catalogue:
             note_origin(self._client.library.database, normalise_catalogue_link(query.catalogue), link)
-        return await self.player.describe_link(link, query.patience)
+        return await self.player.describe_link(link, query.patience, self._client.reason_to_suspend)
 
     async def _cite(self, query: CiteLink) -> str:
         database, link = self._client.library.database, str(parse_citation(query.link).collection)
@@ -346,7 +352,9 @@ class DaemonApi(Api):
         )
 
     def _title(self, task: TransferTask) -> str | None:
-        return self.catalogues.title_of(task.link or "") or task.resume_data.name
+        newer = self._client.newer_editions.by_link.get(link := task.link or "")
+        title_of = self.catalogues.title_of
+        return title_of(link) or (newer and title_of(newer.link)) or task.resume_data.name
 
     def _risk_status(self, task: TransferTask) -> dict[str, Any]:
         """Returns a transfer's fixity status and seeder count, and whether either puts it at risk.
@@ -354,10 +362,14 @@ class DaemonApi(Api):
         A catalogue gets the worst values among its collections.
         """
         fixity, known = self._checks.describe_worst_result(task), self.catalogues.complete_seeders
-        seeders = min((known[link] for link in task.seeded_links if link in known), default=None)
+        count = min((known[link] for link in task.seeded_links if link in known), default=None)
         damaged = fixity is not None and fixity["state"] in ("damaged", "failed")
-        scarce = seeders is not None and seeders < TARGET_SEEDER_COUNT
-        return {"fixity": fixity, "seeders": seeders, "at_risk": damaged or scarce}
+        return {
+            "fixity": fixity,
+            "seeders": count and count.seeders,
+            "seeders_age_s": count and round(self._host.now - count.counted_at),
+            "at_risk": damaged or (count is not None and count.seeders < TARGET_SEEDER_COUNT),
+        }
 
 
 async def cite_link(query: CiteLink) -> str:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.client.client import Client
+from lanternfish.client.events import WaitingEvent
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.mirror import MirrorTask
@@ -73,9 +74,12 @@ class PlaybackPieceReader:
         """The downloads and shares of this collection, newest first."""
         return [task for task in reversed(self._client.transfers.values()) if task.link == link]
 
-    async def describe_link(self, link: str, patience: float) -> dict[str, Any]:
-        manifest = await self._find_manifest(link, patience)
-        wait = self._viewers.wait_reason(link)
+    async def describe_link(
+        self, link: str, patience: float, suspension: WaitingEvent | None = None
+    ) -> dict[str, Any]:
+        """Under a `suspension` of the network, it looks only in the home, and gives that as the reason."""
+        manifest = await self._find_manifest(link, patience, is_offline=bool(suspension))
+        wait = suspension or self._viewers.wait_reason(link)
         return {
             "link": link,
             "name": manifest and manifest.name,
@@ -130,7 +134,9 @@ class PlaybackPieceReader:
             if task.may_write_to_collection(link) and (store := task.store_of(uri := ShareUri.parse(link))):
                 yield store, task.job_queue_of_copy(uri)
 
-    async def _find_manifest(self, link: str, patience: float) -> Manifest | None:
+    async def _find_manifest(
+        self, link: str, patience: float, *, is_offline: bool = False
+    ) -> Manifest | None:
         for task in self.downloads_of_link(link):
             if not (task.manifest or task.is_running):
                 task.contents.load_manifest_and_pieces(self._host.now)
@@ -141,7 +147,7 @@ class PlaybackPieceReader:
         if not self.manifest_if_known(link):
             for copy in await self._stopped_mirrors.copies_of(link):
                 return self._remember(link, copy.pieces.manifest)
-        if self.manifest_if_known(link) or not self._may_look_up(link) or is_coming:
+        if self.manifest_if_known(link) or not self._may_look_up(link) or is_coming or is_offline:
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
         manifest = await self._viewers.ask(link, None, OnDemandPieceFetcher.fetch_manifest, patience)
         return manifest and self._remember(link, manifest)

@@ -83,6 +83,7 @@ class CountSeeders(Request, tag="count_seeders", frozen=True):
     """An API request to count the seeders of a catalogue's collections, or of those that this node seeds."""
 
     catalogue: str | None = None
+    again: bool = False  # Whether even recent counts are repeated.
 
 
 class CompleteFolderPath(Request, tag="folders", frozen=True):

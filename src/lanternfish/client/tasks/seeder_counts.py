@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from functools import partial
 from statistics import median_high
+from typing import NamedTuple
 
 from lanternfish.client.task import OneShotTask, close_on_exit
 from lanternfish.client.tasks.one_shots import query_tallies
@@ -23,6 +24,11 @@ DESCRIPTOR_COUNT_PATIENCE_S = 10.0
 ROLL_CALL_ATTEMPTS, ROLL_CALL_INTERVAL_S = 6, 2.0
 MAX_SEEDERS_CALLED = 32  # For one collection. Any others do not count.
 MAX_REMEMBERED_ABSENCES = 1024  # Beyond this many, the oldest is forgotten.
+
+
+class SeederCount(NamedTuple):
+    seeders: int
+    counted_at: float
 
 
 class _RollCalls:
@@ -76,7 +82,10 @@ class _RollCalls:
 
 
 async def count_seeders(
-    links: Sequence[str], counts: dict[str, int], complete: dict[str, int] | None, one_shot: OneShotTask
+    links: Sequence[str],
+    counts: dict[str, int],
+    complete: dict[str, SeederCount] | None,
+    one_shot: OneShotTask,
 ) -> None:
     """Stores each collection's number of seeders in `counts`, unless no ring relay answered for it.
 
@@ -92,7 +101,7 @@ async def count_seeders(
                 complete is not None
                 and (whole := await _count_complete(user, side, uri, seeders, roll_calls)) is not None
             ):
-                complete[str(uri)] = whole
+                complete[str(uri)] = SeederCount(whole, one_shot.host.now)
 
 
 async def _count_complete(

@@ -8,7 +8,7 @@ import { go, open, placeIn, updateRoute, useRetainedState } from "./navigation.j
 import { Connections, FixityPanel, isCatalogue, isFolderMissing, Status } from "./transfers.js";
 import { buildTree, matching, SelectionCheckbox, Tree } from "./tree.js";
 import { html, useMemo, useState } from "./vendor/preact.js";
-import { Viewer } from "./viewer.js";
+import { revealViewer, Viewer } from "./viewer.js";
 import { Busy, Collapsible, CopyButton, Cover, DefinitionList, Dialog, FolderPicker, Notice } from "./widgets.js";
 import { filesAndSize, joinWithDots, languageName, nameOf, sentence, t, waitingFor } from "./words.js";
 
@@ -30,7 +30,7 @@ export function CollectionPage({ here, node }) {
   const { looked, listed, error } = useLook(link, here.catalogue);
   const id = here.id ?? looked?.transfer;
   const { result: transfer } = useQuery(id && "show", { id });
-  const title = listed?.title ?? looked?.name ?? transfer?.title ?? t("collection.untitled");
+  const title = listed?.title ?? transfer?.title ?? looked?.name ?? t("collection.untitled");
   const waiting = looked?.waiting ?? transfer?.waiting;
   const download = useDownload(link, looked?.name ?? listed?.name, transfer, node);
   const isWhole = looked?.yours || (transfer && !(transfer.part || transfer.state === "choosing" || isFolderMissing(transfer)));
@@ -159,10 +159,10 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
   return html`
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
-        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} waiting=${waiting}
+        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} waiting=${waiting} isDescribed=${Boolean(listed)}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
           <${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />
-          ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}
+          ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} isOver=${Boolean(transfer?.saved)} download=${download} />`}
           ${!download && html`<a class="button" href=${address(file)} download=${nameOf(file)}>${t("gateway.save")}</a>`}
         <//>`}
       <section key="files" class="panel stack" aria-label=${t("files.title")}>
@@ -184,13 +184,14 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
           </div>`}
         ${root.files.length === 0 && html`<p role="status">${t("files.nothing")}</p>`}
         <${Tree} link=${link} root=${root} address=${address} current=${file} selection=${selection} onSelect=${setSelection}
-          isDownloading=${transfer?.kind === "get"} onOpen=${(one) => one === file || go({ ...here, file: one.path })} />
+          isDownloading=${transfer?.kind === "get"} onOpen=${(one) => (one === file ? revealViewer() : go({ ...here, file: one.path }))} />
       </section>
     </div>`;
 }
 
-function DownloadOne({ link, file, download }) {
+// Once the download `isOver`, a chosen file that is not in its folder has been deleted.
+function DownloadOne({ link, file, isOver, download }) {
   const [state] = useQuery("files", { id: link, indices: [file.index] }).result?.files ?? [];
-  if (state?.wanted) return html`<small>${t(state.saved ? "files.saved" : "files.chosen")}</small>`;
+  if (state?.wanted && (state.saved || !isOver)) return html`<small>${t(state.saved ? "files.saved" : "files.chosen")}</small>`;
   return html`<button onClick=${download.begin([file.index])}>${t("viewer.download")}</button>`;
 }

@@ -98,7 +98,8 @@ function Mirror({ link, node, onClose }) {
 }
 
 function CollectionSearch({ here: { words = "", filters = {}, news = false, scarce = false, shown = ROWS_PER_PAGE }, catalogues, within }) {
-  const { act, errorMessage } = useAction();
+  const { act, busy, errorMessage } = useAction();
+  const openTyped = act(() => isLink(words) && follow(words));
   const { result: found, error } = useQuery(
     "search",
     { words, catalogue: within, filters, only_news: news, scarce_first: scarce, limit: shown },
@@ -129,13 +130,17 @@ function CollectionSearch({ here: { words = "", filters = {}, news = false, scar
         <p><strong>${t(IS_GATEWAY ? "news.title" : "news.unseenTitle")}</strong> ${joinWithDots(...changeCounts)}</p>
         <${Check} label=${t("news.only")} checked=${news} onChange=${() => narrow({ news: !news })} />
       <//>`}
-    <form role="search" class="stack tight" onSubmit=${act(() => isLink(words) && follow(words))}>
+    <form role="search" class="stack tight" onSubmit=${openTyped}>
       <input id="words" type="search" value=${words} aria-label=${t("library.search")} placeholder=${t("library.search")}
         autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => narrow({ words: target.value })} />
       <div class="filters">${FACETS.map(facet)}</div>
     </form>
     ${errorMessage} ${error && !found && html`<${Notice} bad>${error}<//>`}
-    ${found && html`
+    ${isLink(words) ? html`
+      <${Notice}>
+        <p role="status">${t("library.isLink")}</p>
+        <button class="primary" disabled=${busy} onClick=${openTyped}>${t("library.openLink")}</button>
+      <//>` : found && html`
       <div class="actions">
         <small role="status">${isNarrowed && !found.matches ? t("library.nothing") : t("units.collections", { count: found.matches })}</small>
         ${isNarrowed && html`<button class="quiet" onClick=${() => narrow({ words: "", filters: {}, news: false })}>${t("library.clear")}</button>`}

@@ -46,8 +46,10 @@ export const keepPlace = (link, file, place) => place === placeIn(link, file) ||
 
 const newKey = () => crypto.getRandomValues(new Uint32Array(3)).join("-");
 
+const push = (there) => history.pushState(remember(newKey(), there), "");
+
 export function go(there) {
-  history.pushState(remember(newKey(), there), "");
+  push(there);
   onMove();
 }
 
@@ -58,10 +60,12 @@ export function updateRoute(changes) {
   onMove();
 }
 
+// Goes to the top of another page. That is drawn last, since it may bring a file into view.
 export function open(there) {
-  go(there);
+  push(there);
   scrollTo(0, 0);
   document.querySelector("main").focus({ preventScroll: true });
+  onMove();
 }
 
 // Starts routing from the daemon's greeting, which has the earlier routes, and the link that was clicked.

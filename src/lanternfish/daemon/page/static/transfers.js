@@ -9,6 +9,7 @@ import { Check, Collapsible, DefinitionList, Dialog, FolderPicker, Notice } from
 import { date, duration, has, joinWithDots, seeders, sentence, size, speed, t, waitingFor } from "./words.js";
 
 const ROWS_PER_PAGE = 50;
+const FINDINGS_PER_PAGE = 10;
 const DAY_S = 86400;
 // Polling this often is cheap, because the daemon repeats only those seeder counts that are out of date.
 const SEEDER_COUNT_POLLING = { every: 5000 };
@@ -227,18 +228,41 @@ function RepairDialog({ path, plan, onClose }) {
     <//>`;
 }
 
+// What the last check found in one collection, and what its owner can do about any damage.
+function Finding({ finding: { path, state, time, message }, isChecking, isOwn, isFirst }) {
+  const { act, errorMessage } = useAction();
+  const [restoring, setRestoring] = useState(null);
+  const isDamaged = state === "damaged" && !isChecking;
+  // Only the files in this list can be accepted, whatever a later check may have found.
+  const { result, isStale } = useQuery(isDamaged && "unsound", { path }, { every: null, version: time });
+  const seen = isStale ? null : result;
+  return html`
+    <div class="stack" role="group" aria-label=${path}>
+      <${Notice} bad=${hasFailedCheck({ fixity: { state } })}><p id=${isFirst ? "fixity-note" : null}>${path}: ${message}</p><//>
+      ${isDamaged && seen && html`
+        <ul id=${isFirst ? "unsound" : null} class="listing" tabindex="0" aria-label=${t("care.unsound")}>
+          ${seen.map((name) => html`<li key=${name}><bdi>${name}</bdi></li>`)}
+        </ul>
+        <div class="actions">
+          <small class="grow">${t("care.undoing")}</small>
+          ${isOwn && html`<button onClick=${act(() => call("verify", { paths: [path], accept: true, seen }))}>${t("care.accept")}</button>`}
+          <button onClick=${act(async () => setRestoring({ path, plan: await call("plan", { path }) }))}>${t("care.restore")}</button>
+        </div>`}
+      ${restoring && html`<${RepairDialog} ...${restoring} onClose=${() => setRestoring(null)} />`}
+      ${errorMessage}
+    </div>`;
+}
+
 export function FixityPanel({ transfer }) {
-  const { id, kind, state, fixity } = transfer;
+  const { id, kind, state, fixity, seeders_age_s } = transfer;
   const { act, errorMessage } = useAction();
   useQuery("count_seeders", {}, SEEDER_COUNT_POLLING);
-  const [restoring, setRestoring] = useState(null);
-  const verify = (terms) => act(() => call("verify", terms));
+  const [shown, setShown] = useState(FINDINGS_PER_PAGE);
   const every = fixity.every_s ?? 0;
-  const isDamaged = fixity.state === "damaged" && !fixity.checking;
-  // Only the files in this list can be accepted, whatever a later check may have found.
-  const { result, isStale } = useQuery(isDamaged && "unsound", { path: fixity.path }, { every: null, version: fixity.time });
-  const seen = isStale ? null : result;
-  const count = transfer.seeders === null ? t("care.counting") : seeders(transfer.seeders);
+  const findings = [fixity, ...fixity.other_failures].filter(({ message }) => message);
+  const count = transfer.seeders === null ? html`<span id="seeders">${t("care.counting")}</span>` : html`
+    <span id="seeders">${seeders(transfer.seeders)}</span> <small id="counted">${t("care.counted", { time: duration(seeders_age_s) })}</small>${" "}
+    <button class="quiet" onClick=${act(() => call("count_seeders", { again: true }))}>${t("care.countAgain")}</button>`;
   return html`
     <section class="panel stack" aria-labelledby="care">
       <div class="actions">
@@ -247,29 +271,20 @@ export function FixityPanel({ transfer }) {
           ${[...new Set([0, ...CHECK_INTERVALS_S, every])].map((period) => html`
             <option value=${period}>${period ? t("care.every", { time: duration(period) }) : t("care.never")}</option>`)}
         </select>
-        <button onClick=${verify({ id })}>${t("care.check")}</button>
+        <button onClick=${act(() => call("verify", { id }))}>${t("care.check")}</button>
       </div>
       <${DefinitionList} facts=${[
         [t("care.last"), html`<span id="fixity">${lastCheck(fixity)}</span>`],
-        [t(isCatalogue(transfer) ? "care.scarcest" : "care.copies"), state === "seeding" && html`<span id="seeders">${count}</span>`],
+        [t(isCatalogue(transfer) ? "care.scarcest" : "care.copies"), state === "seeding" && count],
       ]} />
-      ${fixity.message && html`<${Notice} bad=${hasFailedCheck(transfer)}><p id="fixity-note">${fixity.path}: ${fixity.message}</p><//>`}
       ${fixity.repairing && html`
         <div class="actions">
           <p class="grow">${t("care.needsSharer")}</p>
           <button onClick=${act(() => call("stop_repairs", { id }))}>${t("care.stop")}</button>
         </div>`}
-      ${isDamaged && seen && html`
-        <ul id="unsound" class="listing" tabindex="0" aria-label=${t("care.unsound")}>
-          ${seen.map((name) => html`<li key=${name}><bdi>${name}</bdi></li>`)}
-        </ul>
-        <div class="actions">
-          <small class="grow">${t("care.undoing")}</small>
-          ${(kind === "share" || kind === "publish") && html`
-            <button onClick=${verify({ paths: [fixity.path], accept: true, seen })}>${t("care.accept")}</button>`}
-          <button onClick=${act(async () => setRestoring({ path: fixity.path, plan: await call("plan", { path: fixity.path }) }))}>${t("care.restore")}</button>
-        </div>`}
-      ${restoring && html`<${RepairDialog} ...${restoring} onClose=${() => setRestoring(null)} />`}
+      ${findings.slice(0, shown).map((one) => html`
+        <${Finding} key=${one.path} finding=${one} isFirst=${one === fixity} isChecking=${fixity.checking} isOwn=${kind === "share" || kind === "publish"} />`)}
+      ${shown < findings.length && html`<button class="centred" onClick=${() => setShown(shown + FINDINGS_PER_PAGE)}>${t("common.more")}</button>`}
       ${errorMessage}
     </section>`;
 }

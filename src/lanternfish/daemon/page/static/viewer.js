@@ -21,18 +21,29 @@ const OLD_ENCODINGS = [
   ...["iso-8859-2", "koi8-r", "macintosh", "shift_jis", "euc-kr", "gb18030", "big5"],
 ];
 
+// Brings the viewer on screen, and gives it the focus unless one of its controls has that.
+export function revealViewer() {
+  const viewer = document.querySelector("#viewer");
+  if (!viewer.contains(document.activeElement)) viewer.focus({ preventScroll: true });
+  viewer.scrollIntoView({ block: "nearest" });
+}
+
 // The file viewer. Previous and Next move among `files`, and `address` returns the URL of a file's content.
-export function Viewer({ link, file, files, address, waiting, onTurn, onClose, children }) {
+// `isDescribed` says that the collection's description has arrived, which pushes the viewer down.
+export function Viewer({ link, file, files, address, waiting, isDescribed, onTurn: onTurned, onClose, children }) {
   const [attempt, setAttempt] = useState(0);
   const [step, setStep] = useState(1);
   const [zoomed, setZoomed] = useState(false);
   const ref = useRef();
   const alike = files.filter(({ media }) => media === file.media);
   const at = alike.indexOf(file);
+  // A recording also turns by itself, while its listener may be busy elsewhere on the page.
+  const turnedTo = useRef();
+  const onTurn = (other) => onTurned((turnedTo.current = other));
   useLayoutEffect(() => {
-    ref.current.focus({ preventScroll: true });
-    ref.current.scrollIntoView({ block: "nearest" });
-  }, [file.media]);
+    if (turnedTo.current !== file) revealViewer();
+    turnedTo.current = null;
+  }, [file, isDescribed]);
   const Stage = isScan(file) ? Scan : (VIEWERS_BY_MEDIA[file.media] ?? Unknown);
   function close() {
     if (Stage === Recording) stopPlaying();
@@ -47,7 +58,7 @@ export function Viewer({ link, file, files, address, waiting, onTurn, onClose, c
     if (key === "Escape") close();
     if (file.media === "image" && !zoomed && !altKey && key in ARROW_KEY_STEPS) turn(ARROW_KEY_STEPS[key]);
   }
-  const failure = html`<${Notice} bad><p>${t("viewer.failed")}</p><button onClick=${() => setAttempt(attempt + 1)}>${t("common.retry")}</button><//>`;
+  const failure = html`<${Notice} bad><p>${t(waiting?.stage === "monthly limit" ? "viewer.limit" : "viewer.failed")}</p><button onClick=${() => setAttempt(attempt + 1)}>${t("common.retry")}</button><//>`;
   return html`
     <section ref=${ref} id="viewer" class="panel stack" tabindex="-1" aria-label=${file.path} onKeyDown=${onKeyDown}>
       <div class="actions">

@@ -63,14 +63,21 @@ export function Collapsible({ summary, open = false, children }) {
 // given a promise.
 export function CopyButton({ text, label = t("common.copyLink") }) {
   const [copied, setCopied] = useState(false);
+  const [shown, setShown] = useState(null);
   async function copy() {
     const promised = () => new ClipboardItem({ "text/plain": text().then((got) => new Blob([got], { type: "text/plain" })) });
     await (typeof text === "function" ? navigator.clipboard.write([promised()]) : navigator.clipboard.writeText(text));
     setCopied(true);
     setTimeout(() => setCopied(false), COPIED_MS);
   }
-  // A gateway that is reached by plain HTTP has no clipboard.
-  return navigator.clipboard && html`<button type="button" onClick=${copy}>${copied ? t("common.copied") : label}</button>`;
+  // A gateway that is reached by plain HTTP has no clipboard, so the link is shown instead.
+  const show = async () => setShown(typeof text === "function" ? await text() : text);
+  return html`
+    <button type="button" onClick=${navigator.clipboard ? copy : show}>${copied ? t("common.copied") : label}</button>
+    ${shown && html`
+      <${Dialog} title=${label} onClose=${() => setShown(null)}>
+        <${Field} label=${t("common.copyByHand")} as="textarea" rows="4" readonly value=${shown} onFocus=${({ target }) => target.select()} />
+      <//>`}`;
 }
 
 // A modal form. `onSubmit` receives the fields by name, and the dialog closes unless `onSubmit` throws.
@@ -88,7 +95,7 @@ export function Dialog({ title, action, onSubmit, onClose, children }) {
     onClose();
   });
   return html`
-    <dialog ref=${ref} aria-label=${title} onclose=${({ target }) => target.isConnected && onClose()}>
+    <dialog ref=${ref} aria-label=${title} onKeyDown=${(event) => event.stopPropagation()} onclose=${({ target }) => target.isConnected && onClose()}>
       <form class="stack" onSubmit=${submit} onInput=${forget} onClick=${forget}>
         <h2 dir="auto">${title}</h2>
         ${children} ${errorMessage} ${busy && html`<${Busy}>${t("common.working")}<//>`}
