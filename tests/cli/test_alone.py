@@ -153,7 +153,9 @@ def test_the_doctor_says_that_the_network_asks_for_an_upgrade(newcomer, tmp_path
         founder = stack.enter_context(Person(tmp_path / "directory", network))
         member = f"{founder.ask('directory', 'keygen')['key']}@{address}"
         network.write_text(founder.run("network", "create", "--testing", "--directory", member).stdout)
-        founder.start("directory", "run", "--listen", address, flag, "9.0.0").wait_for("ready")
+        founder.start("directory", "run", "--listen", address, flag, "9.0.0", "--confirm=9.0.0").wait_for(
+            "ready"
+        )
         for number, listen in enumerate(others):
             volunteer = stack.enter_context(Person(tmp_path / f"relay{number}", network))
             relay = volunteer.start("relay", "--listen", listen, "--upload", "100Mbit")

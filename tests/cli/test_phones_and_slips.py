@@ -39,6 +39,7 @@ def expect_on_screen_with_the_focus(page, name):
 
 def test_a_reader_on_a_phone_opens_saves_deletes_and_runs_out_of_data(page, archivist, reader):
     photos = {f"quay {n}.png": salted(picture("teal")) for n in range(30)} | {"cover.png": picture("red")}
+    photos["quay 28.png"] += os.urandom(1_000_000)  # The lowest monthly limit.
     folders = put(archivist.folder / "photos", photos), put(archivist.folder / "maps", {"a": os.urandom(8)})
     archivist.daemon()
     catalogue = publish(archivist, *folders)
@@ -75,7 +76,7 @@ def test_a_reader_on_a_phone_opens_saves_deletes_and_runs_out_of_data(page, arch
     expect(page.locator("#newer")).to_be_visible()
     expect(page.get_by_role("heading", level=1)).to_have_text("Harbour photos")
 
-    DaemonClient(Home(reader.home)).call("configure", monthly_limit=1000)
+    DaemonClient(Home(reader.home)).call("configure", monthly_limit=1_000_000)
     expect(page.locator("#limit")).to_be_visible()
     click(page, "View quay 3.png")
     expect(page.locator("#stage")).to_contain_text("this month\u2019s data is used up")

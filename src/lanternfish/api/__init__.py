@@ -3,6 +3,7 @@
 These names are kept stable. The rest of the package is not.
 """
 
+from lanternfish.api.directory import Directory
 from lanternfish.api.lanternfish import Lanternfish
 from lanternfish.api.remote_file import RemoteFile
 from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo
@@ -14,6 +15,7 @@ __all__ = [
     "CatalogueInfo",
     "CheckResult",
     "CollectionInfo",
+    "Directory",
     "FileInfo",
     "Lanternfish",
     "Limits",

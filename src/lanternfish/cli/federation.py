@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish import __version__
+from lanternfish.cli import governing
 from lanternfish.cli.catalogue import CATALOGUE_LINK_PARAM_TYPE
 from lanternfish.cli.full_disk import waits_for_room
 from lanternfish.cli.options import (
@@ -30,9 +31,9 @@ if TYPE_CHECKING:
     from lanternfish.archive.pointer import CatalogueUri
 
 
-@click.group()
+@click.group(commands=governing.SUBCOMMANDS)
 def directory() -> None:
-    """Run one of a network's directories."""
+    """Run one of a network's directories, and govern its relays."""
 
 
 @directory.command()
@@ -77,6 +78,7 @@ def keygen(common: CommonOptions) -> None:
     show_default=True,
     help="Vote that older releases stop using the network.",
 )
+@click.option("--confirm", metavar="RELEASE", help="Agree to a --require that may empty the list.")
 @tcp_options
 # This is no setting, since a relay in the same home or environment would be given the same port.
 @click.option("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
@@ -89,12 +91,14 @@ def run(
     bandwidth: float,
     recommend: ReleaseVersion,
     require: ReleaseVersion,
+    confirm: str | None,
     tcp: bool,
     tcp_listen: Address | None,
     metrics_port: int | None,
 ) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
+    from lanternfish.operator.governing import Governor, read_own_bans
 
     members = [member.key.as_text for member in require_network(common.named_network).authorities]
     if not (common.home.path / "directory.key").exists():
@@ -104,12 +108,17 @@ def run(
     secret = common.home.load_or_create_secret("directory")
     if public_key_text(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
+    bans = read_own_bans(common.home)
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:
+        governing.confirm_requirement(common, process.host, require, confirm)
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
         process.serve_metrics(lambda: node, metrics_port)
         node = AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice)
         listen_on_tcp(process.driver, node.links, (listen, listen6), tcp, tcp_listen)
-        process.run(node)
+        governor = Governor(common.home, node, process.driver.call_and_wait)
+        if bans is not None:
+            governor.adopt(bans, now)
+        process.run(node, answer=governor.answer)
 
 
 @click.group()

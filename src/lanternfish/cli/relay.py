@@ -20,6 +20,7 @@ from lanternfish.cli.process import NodeProcess
 from lanternfish.cli.tcp import listen_on_tcp, tcp_options
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import is_public_address
+from lanternfish.directory.enrolment import MAX_CONTACT_BYTES, is_valid_contact
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
@@ -30,6 +31,12 @@ def _parse_family_phrase(text: str) -> str:
     except UnicodeEncodeError:
         # The bytes are not accepted as they are, since the same phrase in UTF-8 would be another family.
         raise ValueError("The phrase is not UTF-8 text. Use plain letters, or a UTF-8 terminal.") from None
+    return text
+
+
+def _parse_contact(text: str) -> str:
+    if not is_valid_contact(text := text.strip()):
+        raise ValueError(f"Give one line of at most {MAX_CONTACT_BYTES} bytes, such as an email address.")
     return text
 
 
@@ -57,6 +64,11 @@ def _parse_family_phrase(text: str) -> str:
     help="A secret shared by all your relays, so that no path has two. Best kept in settings.toml.",
 )
 @configurable_option(
+    "--contact",
+    type=ParsedParamType("text", _parse_contact),
+    help="How the network's founders can reach you, such as an email address. Only they are told.",
+)
+@configurable_option(
     "--announce",
     type=ADDRESS_PARAM_TYPE,
     help="The public address, if a router forwards another port to --listen.",
@@ -82,6 +94,7 @@ def relay(
     upload: float,
     side: str | None,
     family: str | None,
+    contact: str | None,
     announce: Address | None,
     upnp: bool,
     monthly_quota: int | None,
@@ -126,6 +139,7 @@ def relay(
             now,
             family,
             listen6,
+            contact,
         )
         streams = listen_on_tcp(driver, node.links, (listen, listen6), tcp, tcp_listen)
         volunteer = ManagedRelay(driver, common.home, node, monthly_quota)

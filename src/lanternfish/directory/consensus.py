@@ -47,10 +47,11 @@ VOUCHED_FOR_EXTENSION_TYPE = 4
 
 
 class SignatureSubject(IntEnum):
-    """What an authority's signature applies to: its own vote, or a merged consensus."""
+    """What an authority's signature applies to: its own vote, a merged consensus, or its bans."""
 
     VOTE = 1
     LIST = 2
+    BANS = 3
 
 
 def statement_to_sign(subject: SignatureSubject, network: Network, serial: int, digest: bytes) -> bytes:

@@ -17,6 +17,7 @@ RELAY_ID_SIZE = 16
 ONION_KEY_EXTENSION_TYPE = 1  # The type number of the record extension that holds a relay's onion key.
 # A relay tells only the authorities its release, since a public list would point out the unpatched ones.
 RELEASE_EXTENSION_TYPE = 2
+CONTACT_EXTENSION_TYPE = 3  # How to reach its operator, which it likewise tells only the authorities.
 # The type number of the record extension that holds the subnet from which the authorities see an
 # outbound-only relay.
 SUBNET_EXTENSION_TYPE = 128

@@ -5,7 +5,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network
 from lanternfish.directory.authority import Authority
-from lanternfish.directory.authority.census import take_census
+from lanternfish.directory.authority.census import save_releases, take_census
 from lanternfish.directory.versions import NO_UPGRADE_ADVICE, UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Links
@@ -42,6 +42,7 @@ class AuthorityNode:
         self.links.is_outbound_relay = directory_client.lists_key
         self.links.main_address_of = directory_client.main_address_of
         self.scanner = RelayThroughputScanner(host, self.links, directory_client, history, bandwidth, now)
+        directory_client.listeners.append(lambda now: save_releases(host, self._take_census()))
         host.report("ready")
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
@@ -52,12 +53,14 @@ class AuthorityNode:
         return {
             "role": "directory",
             **self.authority.status(now),
-            "census": take_census(
-                self.authority.directory_client.current, self.authority.reachability.release_of
-            ),
+            "census": self._take_census(),
             "links": self.links.status(now),
             "drops": dict(self.host.drops),
         }
+
+    def _take_census(self) -> dict[str, Any]:
+        particulars_of = self.authority.reachability.particulars_of
+        return take_census(self.authority.directory_client.current, lambda one: particulars_of(one).release)
 
     def _is_listed(self, address: Address) -> bool:
         directory_client = self.authority.directory_client

@@ -37,6 +37,7 @@ class RelayNode:
         now: float,
         family: str | None = None,
         address6: Address | None = None,
+        contact: str | None = None,
     ) -> None:
         self.host = host
         self.upload = upload
@@ -52,7 +53,17 @@ class RelayNode:
         install_identity_handler(host, self.links, identity)
         self.cache = DirectoryCache(host, self.links, self.directory_client)
         self.publisher = RelayPublisher(
-            host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
+            host,
+            self.links,
+            self.directory_client,
+            identity,
+            address,
+            side,
+            upload,
+            family,
+            now,
+            address6,
+            contact,
         )
         self._descriptors = DescriptorStore(host, timings_for_network(network).demand, now)
         served = create_last_hop_services(host, self._descriptors)

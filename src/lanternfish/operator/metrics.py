@@ -41,10 +41,19 @@ PROMETHEUS_GAUGES = {
     "month_used_bytes": ("month.used_bytes", "Bytes sent and received in this calendar month."),
     "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
 }
-# Only a directory has these.
+# Only a directory has these. A list is given as its length.
 NETWORK_GAUGES = {
     "network_stable_relays": ("census.stable_relays", "Listed relays that can be entry relays."),
     "network_outbound_only_relays": ("census.outbound_only_relays", "Listed relays that accept no links."),
+    "list_age_seconds": ("age_s", "The age of the newest signed relay list."),
+    "directory_periods_without_list": ("periods_without_list", "Periods in a row that made no list."),
+    "directory_up_to_date": ("up_to_date", "1 if this directory has the newest list, and may vote."),
+    "directory_in_office": ("in_office", "1 if this directory is one of those that sign the list."),
+    "directory_vouched_relays": ("vouched_for", "Relays that this directory has admitted."),
+    "directory_candidate_relays": ("candidates", "Relays that have applied, and are being tested."),
+    "directory_bans_to_consider": ("bans_to_consider", "Other directories' bans that this one lacks."),
+    "network_silent_directories": ("silent_directories", "Directories that have not been heard lately."),
+    "network_cheating_directories": ("caught_cheating", "Directories that signed two things for a period."),
 }
 # These also have the name of their label.
 LABELLED_GAUGES = {
@@ -111,15 +120,15 @@ class PrometheusExporter(Collector):
     def collect(self) -> Iterator[Metric]:
         status = self._status()
         for family, table in (
-            (GaugeMetricFamily, PROMETHEUS_GAUGES | NETWORK_GAUGES),
+            (GaugeMetricFamily, PROMETHEUS_GAUGES),
+            (GaugeMetricFamily, NETWORK_GAUGES),
             (CounterMetricFamily, PROMETHEUS_COUNTERS),
         ):
             for name, (place, meaning) in table.items():
                 if (value := _find(status, place)) is not None:
-                    yield family(f"lanternfish_{name}", meaning, value)
-        if (silent := status.get("silent_directories")) is not None:
-            meaning = "Other directories that have not been heard from lately."
-            yield GaugeMetricFamily("lanternfish_network_silent_directories", meaning, len(silent))
+                    yield family(
+                        f"lanternfish_{name}", meaning, len(value) if isinstance(value, list) else value
+                    )
         for name, (place, meaning) in COUNTERS_BY_REASON.items():
             counter = CounterMetricFamily(f"lanternfish_{name}", meaning, labels=["reason"])
             for reason, count in sorted((_find(status, place) or {}).items()):

@@ -57,6 +57,7 @@ HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conv
 FIRST_FORMAT_WITH_LIBRARY = 2
 FORMAT_THAT_SUBSCRIBED_BY_CITING = 4  # In release 0.2.0, opening a lasting link subscribed to its catalogue.
 NETWORK_FILE_NAME = "network.toml"
+BANS_FILE_NAME = "bans.txt"
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 # One file would not do, since another thread's temporary file may have taken the last inode for a moment.
@@ -67,7 +68,7 @@ _OWN_ENTRY = re.compile(
         (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays|-guards)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
         | exclusions\.(place|trusted) | stamp\.spare\d | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
-        | fixity(\.log|\.order)? | disk-[0-9a-f]+
+        | bans\.txt | fixity(\.log|\.order)? | disk-[0-9a-f]+
         | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
     re.VERBOSE,

@@ -9,6 +9,7 @@ retired key would then count again.
 
 from typing import Any
 
+from lanternfish.directory.authority.bans import BanRegister
 from lanternfish.directory.authority.catching_up import CatchUp
 from lanternfish.directory.authority.colleagues import SilentColleagues
 from lanternfish.directory.authority.gossip import Gossip
@@ -58,6 +59,8 @@ class Authority:
         self.cache = DirectoryCache(host, links, self.directory_client, sheds_load=True)
         self.reachability = ReachabilityTester(host, links, self.directory_client, secret, bandwidth, now)
         self.gossip = Gossip(host, links, self.directory_client, secret, self._locate, now)
+        self.bans = BanRegister(host, self.gossip, self.directory_client, secret)
+        self.reachability.is_banned = self.bans.is_banned
         self._silent = SilentColleagues(host, self.gossip, self.directory_client, self._key, now)
         catch_up = CatchUp(
             host,
@@ -93,6 +96,8 @@ class Authority:
         client = self.directory_client
         in_office = client.current is not None and client.network.authority_index(self._key) is not None
         own = self.reachability.status(now) | self.voting.status(now)
+        others = {ban for one in self.bans.by_authority().values() for ban in one.bans}
+        own["bans_to_consider"] = sum(not self.bans.own.includes(ban) for ban in others)
         return (
             client.status(now) | own | {"in_office": in_office, "silent_directories": self._silent.addresses}
         )

@@ -40,7 +40,7 @@ CLOCK_MEMORY_PERIODS = 2  # What was seen of a clock counts for this many period
 
 @dataclass(frozen=True, slots=True)
 class SignedMessage:
-    """An authority's signed vote, or its signature of a consensus.
+    """An authority's signed vote or bans, or its signature of a consensus.
 
     Each authority computes the consensus itself, so a signature's body is empty, or names only the seats
     whose votes a period's leader merged.
@@ -70,6 +70,7 @@ class Gossip:
         now: float,
     ) -> None:
         self.on_signed_message: Callable[[SignedMessage, int, float], None] = no_op_callback
+        self.on_bans: Callable[[SignedMessage, float], None] = no_op_callback
         # Says whether messages with a serial are of any use now. Others are not remembered as received, so a
         # copy that arrives at the right time still counts.
         self.is_timely: Callable[[int, float], bool] = lambda serial, now: True
@@ -231,7 +232,11 @@ class Gossip:
         evict_oldest_entries(unfinished, MAX_PARTIAL_MESSAGES_PER_SENDER)
         if len(fragments) == count:
             body = b"".join(fragments[number] for number in range(count))
-            self.on_signed_message(_parse_and_verify(label, body, network), sender, now)
+            signed_message = _parse_and_verify(label, body, network)
+            if subject != SignatureSubject.BANS:
+                self.on_signed_message(signed_message, sender, now)
+            elif sender == author:
+                self.on_bans(signed_message, now)
 
 
 def _bytes_to_sign(receiver: AuthorityInfo, content: bytes) -> bytes:
@@ -249,7 +254,7 @@ def _parse_and_verify(label: bytes, body: bytes, network: Network) -> SignedMess
     )
     whole = (
         hashlib.sha256(body).digest() == signed_message.digest
-        if subject is SignatureSubject.VOTE
+        if subject is not SignatureSubject.LIST
         else len(body) <= len(network.authorities)
     )
     if not whole or not network.authorities[author].key.verify_signature(

@@ -16,6 +16,7 @@ or together with another, therefore does not blame the relays.
 
 import math
 from collections import Counter
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
@@ -33,18 +34,18 @@ from lanternfish.directory.enrolment import (
     LISTING_RULINGS_BY_CODE,
     NONCE_SIZE,
     ListingRuling,
+    Particulars,
     authority_credential_to_sign,
     encode_any_address,
     read_any_address,
     read_relay_description,
-    split_off_release,
+    split_off_particulars,
 )
 from lanternfish.directory.identities import install_identity_handler
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.records import EncodedRelayRecords, encode_relay, self_declared_fields
 from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, SUBNET_EXTENSION_TYPE, Relay, relay_id
-from lanternfish.directory.versions import ReleaseVersion
 from lanternfish.host import Host, Timer, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -89,7 +90,7 @@ class ProbeTarget:
         self.link6: Link | None = None
         # The IPv6 address that the relay claims, which may not be verified yet.
         self.address6: Address | None = None
-        self.release: ReleaseVersion | None = None
+        self.particulars = Particulars()
         self.misses = 0
         self.answered_at = -math.inf
         # The number of answered probes left before the authority must call the relay from a fresh port again.
@@ -100,6 +101,7 @@ class ProbeTarget:
         self.candidate: bytes | None = None
         self.outbound_only = address in OUTBOUND_ONLY_ADDRESSES.values()
         self.subnet: bytes | None = None  # The subnet from which an outbound-only relay last connected.
+        self.seen_at: Address | None = None  # The address itself, once it has answered.
         # The nonce that an outbound-only relay must echo. It is empty while no probe is outstanding.
         self.nonce = b""
         # The link and address to which the nonce was sent. An answer from anywhere else is ignored.
@@ -123,6 +125,7 @@ class ReachabilityTester:
         now: float,
     ) -> None:
         self.first_knock_at = math.inf
+        self.is_banned: Callable[[bytes, Collection[Address]], bool] = lambda key, addresses: False
         self._heard_at = -math.inf
         self._answer_rate = 1.0
         self._host = host
@@ -156,6 +159,8 @@ class ReachabilityTester:
         for key, relay in self._known_relays.relays.items():
             if not self.sides.allows(relay):
                 continue  # The relay was admitted before the consensus that places its subnet had arrived.
+            if self.is_banned(key, self.addresses_of(relay)):
+                continue
             target, listed = self._targets[key, relay.address], self._listed(key)
             rating, uptime = target.rating, now - target.since
             assert rating
@@ -204,9 +209,16 @@ class ReachabilityTester:
     def status(self, now: float) -> dict[str, Any]:
         return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
 
-    def release_of(self, relay: Relay) -> ReleaseVersion | None:
+    def particulars_of(self, relay: Relay) -> Particulars:
         target = self._targets.get((relay.key, relay.address))
-        return target.release if target else None
+        return target.particulars if target else Particulars()
+
+    def addresses_of(self, relay: Relay) -> tuple[Address, ...]:
+        """For an outbound-only relay, that is where its link comes from, if it has answered."""
+        if not relay.outbound_only:
+            return relay.addresses
+        target = self._targets.get((relay.key, relay.address))
+        return (target.seen_at,) if target and target.seen_at else ()
 
     def _listed(self, key: bytes) -> Relay | None:
         return (
@@ -271,6 +283,8 @@ class ReachabilityTester:
             return ListingRuling.WRONG_ADDRESS
         if not self._is_of_our_family(source):
             return ListingRuling.UNREACHABLE
+        if self.is_banned(key, [source if is_outbound else address]):
+            return ListingRuling.BANNED
         target = self._targets.get((key, address))
         if target is None:
             if self._candidates[where] >= MAX_CANDIDATES_PER_MACHINE:
@@ -396,7 +410,7 @@ class ReachabilityTester:
         if relay and (relay.key, relay.address) != (key, target.address):
             raise Malformed("description names a different relay from the one that was probed")
         if relay:
-            relay, target.release = split_off_release(relay)
+            relay, target.particulars = split_off_particulars(relay)
         if relay and target.outbound_only:
             if reader.take(NONCE_SIZE) != target.nonce or (link, link.address) != target.nonce_sent_to:
                 return
@@ -416,6 +430,7 @@ class ReachabilityTester:
             # The real subnet is recorded even on a testing network. A testing subnet includes the source
             # port, which would differ for each authority.
             target.subnet = provider_subnet(link.address, testing=False)
+            target.seen_at = link.address
             self._admit_or_update(target, relay, now, seen_at=link.address)
             return
         if relay.address6 != target.address6 and (
@@ -433,6 +448,9 @@ class ReachabilityTester:
         self, target: ProbeTarget, relay: Relay, now: float, seen_at: Address | None = None
     ) -> None:
         before = self._known_relays.relays.get(relay.key)
+        if self.is_banned(relay.key, self.addresses_of(relay)):
+            self._stop_vouching(target, ListingRuling.BANNED)
+            return
         if not self.sides.allows(relay):
             self._stop_vouching(target, ListingRuling.OTHER_SIDE)
             return

@@ -26,7 +26,7 @@ from lanternfish.directory.enrolment import (
     encode_any_address,
     encode_relay_description,
     read_any_address,
-    with_own_release,
+    with_particulars,
 )
 from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthorityKey
@@ -139,6 +139,7 @@ class RelayPublisher:
         family: str | None,
         now: float,
         address6: Address | None = None,
+        operator_contact: str | None = None,
     ) -> None:
         """If `side` is None, the relay keeps its saved side, or derives a side from its public subnet."""
         self._host = host
@@ -147,6 +148,7 @@ class RelayPublisher:
         self._periods = directory_client.periods
         self._identity = identity
         self._family = family
+        self._operator_contact = operator_contact
         # Whether the relay is free to take the other side, if the authorities refuse its first choice.
         self._may_switch_side = side is None
         self._side_switches = 0
@@ -212,6 +214,7 @@ class RelayPublisher:
         )
         listed = None if is_cut_off else self._listing(at_any_address=is_untold)
         return {
+            "id": self._relay.id.hex(),
             "listed": listed is not None,
             "outbound_only": listed is not None and listed.outbound_only,
             "anchors": self._standing_links.linked_anchor_count,
@@ -247,11 +250,15 @@ class RelayPublisher:
         )
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
-        self._description = encode_relay_description(with_own_release(relay), self._family)
+        self._description = self._encode_for_authorities(relay)
+        self._public_description = encode_relay_description(relay, self._family)
         outbound = as_outbound_only(relay)
         self._outbound_address = outbound.address
         self._outbound_name = relay.key + encode_any_address(outbound.address)
-        self._outbound_description = encode_relay_description(with_own_release(outbound), self._family)
+        self._outbound_description = self._encode_for_authorities(outbound)
+
+    def _encode_for_authorities(self, relay: Relay) -> bytes:
+        return encode_relay_description(with_particulars(relay, self._operator_contact), self._family)
 
     def _authorities(self) -> tuple[AuthorityInfo, ...]:
         return self._directory_client.network.authorities
@@ -500,7 +507,7 @@ class RelayPublisher:
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
         member, contact = self._authenticate(link, reader, now)
         serial = reader.uint(8)
-        self._describe(link, now, reader.take(min(NONCE_SIZE, reader.remaining)))
+        self._describe(link, now, reader.take(min(NONCE_SIZE, reader.remaining)), is_stranger=not member)
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
             self._heard_at = now
@@ -517,7 +524,7 @@ class RelayPublisher:
                 contact.hinted_at = now
                 self._directory_client.rounds.refresh_soon(now, member.address)
 
-    def _describe(self, link: Link, now: float, nonce: bytes = b"") -> None:
+    def _describe(self, link: Link, now: float, nonce: bytes = b"", *, is_stranger: bool = False) -> None:
         """Answers a probe with the relay's description.
 
         A probe on a link that the relay opened concerns its application as outbound-only.
@@ -526,11 +533,11 @@ class RelayPublisher:
         is_unfit = client.upgrade_advice.mandatory_upgrade_message or client.unsaved_lists.is_stuck(now)
         leaving = self._withdrawn or is_unfit
         if link.outgoing:
-            answer = self._outbound_name + (
-                self._outbound_description + nonce if link.standing and not leaving else b""
-            )
+            is_applying = link.standing and not (leaving or is_stranger)
+            answer = self._outbound_name + (self._outbound_description + nonce if is_applying else b"")
         else:
-            answer = self._name + (b"" if leaving else self._description)
+            description = self._public_description if is_stranger else self._description
+            answer = self._name + (b"" if leaving else description)
         link.send_message(MessageType.DESCRIPTION, answer, now)
 
     def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:

@@ -25,7 +25,7 @@ const OLD_ENCODINGS = [
 export function revealViewer() {
   const viewer = document.querySelector("#viewer");
   if (!viewer.contains(document.activeElement)) viewer.focus({ preventScroll: true });
-  viewer.scrollIntoView({ block: "nearest" });
+  viewer.scrollIntoView({ block: viewer.getBoundingClientRect().top < 0 ? "start" : "nearest" });
 }
 
 // The file viewer. Previous and Next move among `files`, and `address` returns the URL of a file's content.

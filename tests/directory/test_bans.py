@@ -1,0 +1,119 @@
+"""A ban holds exactly while a majority of the authorities have it."""
+
+from ipaddress import ip_network
+
+import pytest
+
+from lab.rigs.directory import Federation, directory_client, key_of, secret
+from lanternfish.directory import relay_id
+from lanternfish.directory.authority.bans import MAX_BANS, BanList, parse_ban
+from lanternfish.directory.enrolment import ListingRuling, read_any_address, read_relay_description
+from lanternfish.directory.messages import MessageType, register_message_handler
+from lanternfish.directory.relays import CONTACT_EXTENSION_TYPE, RELEASE_EXTENSION_TYPE
+from lanternfish.link import Links
+from lanternfish.wire import Malformed
+
+
+def ban(authority, *bans):
+    authority.node.authority.bans.set_own(bans, authority.host.now)
+
+
+def is_listed(relay, seen_by):
+    return bool(directory_client(seen_by).current.get_reachable_or_outbound(relay_id(key_of(relay))))
+
+
+def run_for_lists(federation, count, seen_by):
+    for _ in range(count):
+        serial = directory_client(seen_by).consensus.serial
+        federation.sim.run_until(
+            lambda held=serial: directory_client(seen_by).consensus.serial != held, 60, 0.1
+        )
+
+
+@pytest.mark.parametrize("by", ["id", "subnet", "one of each", "subnet, behind a router"])
+def test_a_majority_bans_within_two_lists_and_for_good_until_one_relents(by):
+    federation = Federation()
+    relay = federation.relay(nat="symmetric" * ("router" in by))
+    a, b, c = federation.settled().a, federation.b, federation.c
+    [(host, _)] = a.node.authority.reachability.addresses_of(
+        directory_client(a).current.get_reachable_or_outbound(id := relay_id(key_of(relay)))
+    )
+    subnet = parse_ban(f"{host}/24")
+    ban(a, subnet if "subnet" in by else id)
+    ban(b, id if by == "id" else subnet)
+    run_for_lists(federation, 2, c)
+    assert [is_listed(one, c) for one in federation.relays] == [True] * 4 + [False]
+
+    for machine in a, c, relay:
+        machine.restart()
+    b.wipe()
+    b.restart()
+    for _ in range(12):
+        federation.periods(1)
+        assert not is_listed(relay, c)
+    assert relay.node.publisher.status(federation.sim.now)["waiting"] == ListingRuling.BANNED.value
+
+    ban(a)
+    federation.sim.run_until(lambda: is_listed(relay, c), 90)
+
+
+def test_a_lone_ban_changes_nothing_even_while_a_colleague_is_down():
+    federation = Federation().settled()
+    federation.c.kill()
+    newcomer = federation.relay()
+    ban(federation.a, *(ip_network(one.address[0]) for one in federation.relays))
+    federation.settled().periods(3)
+    assert all(is_listed(one, federation.b) for one in (newcomer, *federation.relays))
+    assert federation.b.node.status(federation.sim.now)["bans_to_consider"] == 5
+
+
+def test_the_longest_list_of_bans_reaches_the_others():
+    federation = Federation().settled()
+    ban(federation.a, *(parse_ban(f"2001:db8:{n:x}::/48") for n in range(MAX_BANS)))
+    federation.sim.run_until(
+        lambda: federation.b.node.status(federation.sim.now)["bans_to_consider"] == MAX_BANS, 30
+    )
+
+
+def test_only_an_authority_is_told_a_relays_release_and_contact():
+    federation = Federation()
+    relay = federation.relay(contact="zo\xeb@example.org")
+    record = directory_client(federation.settled().a).current.get_reachable(relay_id(key_of(relay)))
+    assert federation.a.node.authority.reachability.particulars_of(record).contact == "zo\xeb@example.org"
+    told = []
+
+    class Stranger:
+        def __init__(self, host, now):
+            self.host, links = host, Links(host)
+            self.receive = links.receive
+            register_message_handler(host, links, MessageType.DESCRIPTION, self.note)
+            link = links.connect(relay.address, key_of(relay), now)
+            for second in range(3):
+                host.timer(lambda now: link.send_message(MessageType.PROBE, bytes(73), now), now + second)
+
+        def note(self, link, reader, now):
+            reader.take(32), read_any_address(reader)
+            told.append(read_relay_description(reader))
+
+    federation.d.start(Stranger)
+    federation.sim.run_until(lambda: told, 10)
+    assert not {RELEASE_EXTENSION_TYPE, CONTACT_EXTENSION_TYPE} & {*told[0].extensions, *record.extensions}
+
+
+@pytest.mark.parametrize("text", ["", "192.0.2.7:7400", "0.0.0.0/0", "2000::/3", "fe80::1%lo", "5b1f", "7"])
+def test_what_is_no_relay_or_too_wide_cannot_be_banned(text):
+    with pytest.raises(ValueError, match=r"is not a relay's id|too wide"):
+        parse_ban(text)
+
+
+@pytest.mark.parametrize(
+    "encoded", [b"\1", b"\0short", b"\4\0\0\0\0\0", b"\4\x21\1\2\3\4", bytes(17 * 2001)], ids=len
+)
+def test_a_colleagues_bad_list_is_dropped(encoded):
+    with pytest.raises(Malformed):
+        BanList.decode(encoded)
+
+
+def test_bans_survive_their_encoding():
+    bans = [secret(1)[:16], parse_ban("192.0.2.9/24"), parse_ban("2001:db8::1")]
+    assert [*BanList.decode(BanList(bans).encode()).bans] == bans
