@@ -91,7 +91,7 @@ def test_the_page_cites_a_file_follows_that_link_and_tells_of_a_replaced_edition
     expect(page.get_by_label("Find a file")).to_have_value("side a")
     page.get_by_text("notes.txt").click()
     expect(page.get_by_text("wrong", exact=True)).to_be_visible()
-    button(page, "Copy lasting link").last.click()
+    button(page, "Copy this file\u2019s link").last.click()
     expect(button(page, "Copied")).to_be_visible()
     cited = page.evaluate("navigator.clipboard.readText()")
     assert Citation.find(cited) == Citation.find(f"{first['lasting_link']}/side%20a/notes.txt")

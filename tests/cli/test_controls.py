@@ -80,7 +80,7 @@ def test_a_limit_may_have_a_decimal_comma_and_a_doubtful_one_is_refused(page, re
 
 def test_a_copied_link_opens_a_pdf_a_scan_and_a_recording_where_it_was_made(page, reader, archivist):
     def copied():
-        button(page.locator("#viewer"), "Copy lasting link").click()
+        button(page.locator("#viewer"), "Copy this file\u2019s link").click()
         expect(button(page, "Copied")).to_be_visible()
         return page.evaluate("navigator.clipboard.readText()")
 

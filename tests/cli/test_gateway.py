@@ -272,7 +272,7 @@ def test_a_visitor_copies_a_lasting_link_and_opens_it(page, reader, archivist):
     click(page, "papers")
     page.get_by_text("notes.txt").click()
     expect(page.get_by_text("Carried", exact=True)).to_be_visible()
-    button(page, "Copy lasting link").last.click()
+    button(page, "Copy this file\u2019s link").last.click()
     expect(button(page, "Copied")).to_be_visible()
     click(page, "Library")
     page.locator("#words").fill(page.evaluate("navigator.clipboard.readText()"))

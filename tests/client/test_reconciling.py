@@ -280,7 +280,7 @@ def publish_without_the_daemon(owner, path):
     [id] = answering(lambda code: library.add_transfers(request(confirm=code)))
     transfer = library.database.choices.transfers[id]
     readings = {path: links.scan_path(library, id, transfer, path)}
-    draft = editions.draft_edition(library, transfer, readings)
+    draft = editions.draft_edition(library, transfer, readings, 0)
     editions.commit_published_edition(library, id, transfer, readings, draft, 1e9)
     owner.start()
 

@@ -62,7 +62,12 @@ def test_every_way_to_visitors_is_among_those_that_the_next_test_tries():
     }
     calls = nodes("daemon/page/gateway.py", ast.Call)
     routes = [call for call in calls if ast.unparse(call.func).startswith("web.") and len(call.args) > 1]
-    assert {ast.unparse(route.args[-1]) for route in routes} == {"self._api", "self._content"}
+    assert {ast.unparse(route.args[-1]) for route in routes} == {
+        "self._api",
+        "self._content",
+        "self._page",
+        "self._feed",
+    }
 
 
 def test_a_closed_gate_lets_nothing_out(world, owner, reader, monkeypatch):
@@ -86,6 +91,9 @@ def test_a_closed_gate_lets_nothing_out(world, owner, reader, monkeypatch):
         room.answer("look", {"link": link}),
         room.answer("files", {"id": link}),
         room.fetch_manifest(link),
+        room.require_address(link, 1),
+        room.require_address(catalogue, 1),
+        room.write_feed(catalogue),
         room.answer("resolve", {"link": link}),
         room.answer("resolve", {"link": reader.run(room.answer("cite", named))}),
     ):

@@ -7,6 +7,7 @@ All text in a catalogue comes from its publisher, and is untrusted. Every limit 
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import date
 from typing import Annotated
 
 import msgspec
@@ -76,6 +77,8 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     id: str | msgspec.UnsetType = msgspec.UNSET
     # This changes whenever a link of the collection is taken down, and not when one is merely replaced.
     takedowns: NonNegativeCount | msgspec.UnsetType = msgspec.UNSET
+    # The day on which it was first listed, or last gained files. A time would show when its publisher works.
+    added: date | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def links(self) -> tuple[str, ...]:

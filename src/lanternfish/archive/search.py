@@ -51,7 +51,7 @@ _PLAIN_LETTERS = str.maketrans("\u0131\u0142\u00f8\u0111\u0127", "ilodh", "\u00a
 _SCHEMA = (
     "CREATE VIRTUAL TABLE texts USING fts5(title, description, names, content='', prefix='1 2')",
     "CREATE TABLE items (row INTEGER PRIMARY KEY, item BLOB)",
-    "CREATE TABLE entries (row INTEGER PRIMARY KEY, link TEXT, title TEXT, sort_key BLOB)",
+    "CREATE TABLE entries (row INTEGER PRIMARY KEY, link TEXT, title TEXT, sort_key BLOB, added TEXT)",
     "CREATE INDEX by_link ON entries (link)",
     "CREATE INDEX by_title ON entries (sort_key)",
     "CREATE TABLE facets (name, folded, text, row, PRIMARY KEY (name, folded, text, row)) WITHOUT ROWID",
@@ -109,8 +109,11 @@ class SearchIndex:
             "INSERT INTO items VALUES (?, ?)", ((row, msgspec.msgpack.encode(item)) for row, item in rows())
         )
         insert(
-            "INSERT INTO entries VALUES (?, ?, ?, ?)",
-            ((row, item.link, title := _title(item), _natural(title)) for row, item in rows()),
+            "INSERT INTO entries VALUES (?, ?, ?, ?, ?)",
+            (
+                (row, item.link, title := _title(item), _natural(title), str(item.added or ""))
+                for row, item in rows()
+            ),
         )
         facets = ((row, facet) for row, item in rows() if item.about for facet in item.about.search_facets())
         insert(
@@ -205,6 +208,11 @@ class SearchResults:
         query = "SELECT row FROM entries WHERE link = ?"
         unwanted = {row for link in links for (row,) in self.index.database.execute(query, [link])}
         return SearchResults(self.index, array("I", (row for row in self.rows if row not in unwanted)))
+
+    def newest_first(self) -> "SearchResults":
+        found = {*self.rows}
+        rows = self.index.database.execute("SELECT row FROM entries ORDER BY added DESC, sort_key")
+        return SearchResults(self.index, array("I", (row for (row,) in rows if row in found)))
 
     def sorted_by_link(self, rank: Callable[[str], float]) -> "SearchResults":
         """Sorts the results by the rank of their links. Those of equal rank keep their order."""

@@ -82,6 +82,7 @@ class SearchCatalogues(Request, tag="search", frozen=True):
     # measured. It is off because readers want the best matches first. Turn it on to choose what to seed. The
     # journal has no entry on this flag; journal/library.md says when seeders are counted.
     scarce_first: bool = False
+    newest_first: bool = False  # The order of a feed, by the day on which each collection was added to.
     offset: NonNegativeCount = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
 
@@ -428,6 +429,8 @@ class CatalogueService:
             if not shelves:
                 seen = {link: one.version for link, one in records.items() if link == (within or link)}
                 SubscriptionTable(self._client.library.database).note_news_seen(seen)
+        if asked.newest_first:
+            hits = hits.newest_first()
         if asked.scarce_first:
             hits = hits.sorted_by_link(lambda link: self.seeders.get(link, 1.5))
         found = []
@@ -440,6 +443,7 @@ class CatalogueService:
                     "title": about.title or item.name,
                     "lasting_name": item.lasting_name,
                     "collection_id": item.id or None,
+                    "added": item.added.isoformat() if item.added else None,
                     "about": about.specified_elements(),
                     "cover": _cover_url(item),
                 }

@@ -1,4 +1,4 @@
-"""All that a gateway's visitors can ask of the daemon: six read-only methods, and the listed collections.
+"""All that a gateway's visitors can ask of the daemon: six read-only methods, feeds, and listed collections.
 
 This is an allow-list. A method that is added to the API, or a field that is added to a description of the
 operator's subscriptions or transfers, does not reach visitors unless it is named here too.
@@ -13,7 +13,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.archive.feed import MAX_FEED_ENTRIES, write_feed
+from lanternfish.archive.pointer import CATALOGUE_URI_SCHEME, CatalogueUri, SignedEditionPointer
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.client import Client
 from lanternfish.client.tasks.citations import describe_held, find_listed
@@ -21,6 +22,7 @@ from lanternfish.daemon.api import ResolveLink, decode_request
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
 from lanternfish.daemon.daemon_api import DaemonApi, cite_link
 from lanternfish.daemon.edition_watch import CATCHING_UP_S, EditionWatch
+from lanternfish.daemon.player import NO_MANIFEST_MESSAGE
 from lanternfish.daemon.queries import CiteLink, InspectLink, ListTransferFiles
 from lanternfish.daemon.views import TransferSnapshot, list_files
 from lanternfish.host import TaskGroup
@@ -119,6 +121,36 @@ class ReadingRoom:
                 return await _unless_refused(cite_link(_decode(CiteLink, params)))
             case "resolve":
                 return await _unless_refused(self._resolve(_decode(ResolveLink, params).link))
+        raise NotOffered
+
+    async def require_address(self, link: str, patience: float) -> None:
+        """Raises Refused unless a link leads to a catalogue, collection, folder or file that is offered."""
+        if link.startswith(CATALOGUE_URI_SCHEME):
+            await self._offered_catalogue(link)
+            return
+        found = await self.answer("resolve", {"link": link})
+        if found["path"]:
+            await self.answer("look", {"link": found["link"], "patience": patience})
+            if not (manifest := self.player.manifest_if_known(found["link"])):
+                raise Refused(NO_MANIFEST_MESSAGE)
+            names = tuple(found["path"].split("/"))
+            is_listed = partial(any, (file.path[: len(names)] == names for file in manifest.files))
+            if not await self._host.await_blocking_job("visitors", is_listed):
+                raise NotOffered
+
+    async def write_feed(self, link: str) -> bytes:
+        catalogue = await self._offered_catalogue(link)
+        found = await self.answer(
+            "search", {"catalogue": link, "newest_first": True, "limit": MAX_FEED_ENTRIES}
+        )
+        return write_feed(catalogue, found["collections"])
+
+    async def _offered_catalogue(self, link: str) -> dict[str, Any]:
+        if link in self.offered_catalogues():
+            await self._require_current([link])
+        for one in await self.answer("catalogues", {}):
+            if one["link"] == link and one["edition"]:
+                return dict(one)
         raise NotOffered
 
     def _last_news(self, catalogue: str) -> dict[str, int] | None:

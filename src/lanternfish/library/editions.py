@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -74,7 +75,7 @@ class UnsignedEdition(NamedTuple):
 
 
 def draft_edition(
-    library: Library, transfer: Transfer, readings: dict[str, links.ScannedPath]
+    library: Library, transfer: Transfer, readings: dict[str, links.ScannedPath], unix_time: float
 ) -> UnsignedEdition:
     """Assembles an unsigned edition from the hashed paths in `readings`, without changing anything.
 
@@ -101,7 +102,7 @@ def draft_edition(
     )
     items, lapsed, choices = dict[str, CatalogueEntry](), list[str](), library.database.choices
     asked = {*request.allow_editions} - taken_back.firmly(choices)
-    roots = {*transfer.roots.values()}
+    roots, today = {*transfer.roots.values()}, datetime.fromtimestamp(unix_time, UTC).date()
     is_newest = holds_newest_edition(library.database, choices)
     taken_down = choices.published_edition.taken_down if choices.published_edition else ()
     counts = counts_by_listed_link(choices)
@@ -154,6 +155,7 @@ def draft_edition(
             cited_as=cited_as,
             id=ids[cited_path[item.link]],
             takedowns=takedowns or msgspec.UNSET,
+            added=before.added if before and before.files >= item.files else today,
         )
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(CANNOT_ALLOW_MESSAGE)

@@ -285,7 +285,7 @@ class PublishTask(SeedingTask):
         else:
             self.client.seeds.note_edition_lookup()
         draft = await host.await_blocking_job(
-            "covers", partial(editions.draft_edition, library, transfer, readings)
+            "covers", partial(editions.draft_edition, library, transfer, readings, host.unix_time(host.now))
         )
         await self.client.run_library_transaction(
             partial(

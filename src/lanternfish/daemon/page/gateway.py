@@ -7,16 +7,19 @@
 """
 
 import asyncio
+import html
 import math
 import re
 import socket
 import threading
 from collections.abc import Coroutine, Sequence
 from typing import Any, NamedTuple, TypeVar
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
 
+from lanternfish.archive.pointer import CATALOGUE_URI_SCHEME
 from lanternfish.daemon.page import site
 from lanternfish.daemon.page.playback import READ_ERRORS, MediaRequestHandler
 from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE, IpAddress, VisitorConnections, Visitors
@@ -29,6 +32,8 @@ from lanternfish.wire import Address
 
 MAX_CONNECTIONS = 640  # Enough for 100 browsers, and well below the usual limit of 1,024 open files.
 MAX_QUERY_BYTES = 4096
+PAGE_PATIENCE_S = 3  # A browser is kept waiting for only this long while a list of files is fetched.
+FEED_TYPE = "application/atom+xml"
 UNAVAILABLE = "This reading room cannot fetch that just now. Try again later, or tell whoever runs it."
 
 # No web site can have one of these as its host: an address, a name without a dot, or one kept for local use.
@@ -62,6 +67,8 @@ class GatewayServer:
 
     async def _run(self, listener: socket.socket) -> None:
         routes = [
+            web.get("/", self._page),
+            web.get("/feed", self._feed),
             web.post("/api/{method}", self._api),
             web.get(r"/content/{link}/{file:\d{1,9}}", self._content),
         ]
@@ -94,6 +101,26 @@ class GatewayServer:
         finally:
             visitor.requests -= 1
             self._connections.keep(transport, False)
+
+    async def _page(self, request: web.Request) -> web.Response:
+        """Every address gets the one page, which then explains itself. The status is for other programs."""
+        body, status = site.static_files()["gateway.html"], 200
+        if link := _link_in(request):
+            patience = PATIENCE_S if request.method == "HEAD" else PAGE_PATIENCE_S
+            try:
+                await self._on_node(self._room.require_address(link, patience))
+            except READ_ERRORS as error:
+                status = 404 if type(error) is NotOffered else 503
+            if status == 200 and link.startswith(CATALOGUE_URI_SCHEME):
+                feed = f'<link rel="alternate" type="{FEED_TYPE}" href="feed?link={html.escape(link)}">'
+                body = body.replace(b"</head>", f"{feed}</head>".encode())
+        return web.Response(body=body, status=status, content_type="text/html")
+
+    async def _feed(self, request: web.Request) -> web.Response:
+        async with (visitor := self._visitors.of(request)).one_query:
+            await visitor.wait_to_receive(0)
+            feed = await self._on_node(self._room.write_feed(_link_in(request)))
+        return web.Response(body=feed, content_type=FEED_TYPE, charset="utf-8")
 
     async def _api(self, request: web.Request) -> web.Response:
         # Another site can send this type only with a permission that is never given.
@@ -129,6 +156,12 @@ class GatewayServer:
 
     async def _on_node(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return await asyncio.wrap_future(self._bridge.submit(coroutine))
+
+
+def _link_in(request: web.Request) -> str:
+    """A link is in the query as it is written anywhere else, unless a program has encoded it once more."""
+    found = re.search("(?:^|&)link=([^&]*)", request.rel_url.raw_query_string)
+    return "" if not found else found[1] if ":" in found[1] else unquote(found[1])
 
 
 def _error(request: web.Request, status: int, message: str) -> web.Response:

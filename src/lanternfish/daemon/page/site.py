@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import functools
 import hashlib
 import logging
 import socket
@@ -70,7 +71,7 @@ async def serve(
     listeners: Iterable[socket.socket],
 ) -> None:
     """Serves the routes and the static files for ever. Every request goes through `guard`."""
-    static = dict(_read_static(resources.files(__package__) / "static"))
+    static = static_files()
 
     async def file(request: web.Request) -> web.Response:
         name = request.match_info["name"] or front_page
@@ -93,6 +94,11 @@ async def serve(
     await runner.setup()
     assert runner.server
     await asyncio.gather(*(limiter.accept_forever(listener, runner.server) for listener in listeners))
+
+
+@functools.cache
+def static_files() -> dict[str, bytes]:
+    return dict(_read_static(resources.files(__package__) / "static"))
 
 
 async def read_json(request: web.Request) -> object:

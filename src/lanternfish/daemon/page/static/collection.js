@@ -51,8 +51,7 @@ export function CollectionPage({ here, node }) {
       ${link && !isWhole && html`<button class="primary" onClick=${download.begin(null)}>${t("collection.download")}</button>`}
       ${link && !isWhole && !transfer && html`
         <button title=${t("status.backgroundHint")} onClick=${download.begin(null, null, { background: true })}>${t("collection.later")}</button>`}
-      ${(link ?? transfer?.link) && html`<${CopyButton} text=${link ?? transfer.link} />`}
-      <${Cite} link=${link} listed=${listed} />
+      ${link ? html`<${Cite} link=${link} listed=${listed} />` : transfer?.link && html`<${CopyButton} text=${transfer.link} />`}
       ${listed?.news && html`<span class="pill" data-tone="warm">${t(`news.${listed.news}`)}</span>`}
       ${count !== undefined && html`<small>${filesAndSize(count, bytes)}</small>`}
     <//>
@@ -85,7 +84,8 @@ export function Description({ title, listed, children }) {
               ${about.subject.map((subject) => html`<button dir="auto" onClick=${shelf({ filters: { subject } })}>${subject}</button>`)}
             </div>`}
           <${Collapsible} summary=${joinWithDots(listed.publisher && t("library.publishedBy", { publisher: listed.publisher }), t("collection.more"))}>
-            <${DefinitionList} facts=${[...OTHER_FIELDS.map(fact), [t("library.fingerprint"), html`<code>${listed.signer}</code>`]]} />
+            <${DefinitionList} facts=${[...OTHER_FIELDS.map(fact), [t("library.fingerprint"), html`<code>${listed.signer}</code>`],
+              [t("cite.exact"), html`<code>${listed.link}</code>`]]} />
           <//>`}
         <div class="actions">${children}</div>
       </div>

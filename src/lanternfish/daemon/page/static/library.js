@@ -1,5 +1,6 @@
 // The library page, which lists and searches the subscribed catalogues. Searches run locally, in the daemon.
 
+import { addressOf } from "./addresses.js";
 import { call, lookForEdition, useAction, useQuery } from "./api.js";
 import { IS_GATEWAY } from "./connection.js";
 import { follow, isLink, LinkForm } from "./links.js";
@@ -69,7 +70,10 @@ function Catalogue({ catalogue, node }) {
         ]} />
         <small>${t("library.compare")}</small>
         ${edition && error && html`<${Notice}>${sentence(error)}<//>`}
-        <div class="actions"><${CopyButton} text=${link} />${!IS_GATEWAY && controls}</div>
+        <div class="actions">
+          <${CopyButton} text=${IS_GATEWAY ? addressOf(link) : link} />
+          ${IS_GATEWAY ? html`<a href=${`feed?link=${link}`}>${t("gateway.feed")}</a>` : controls}
+        </div>
       <//>
     </div>
     ${!edition && error && html`<${Notice} bad><p>${sentence(error)}</p>${update}<//>`}

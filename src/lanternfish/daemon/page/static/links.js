@@ -1,6 +1,7 @@
 // The welcome page, and the pages that open an invitation, a catalogue's link or a collection's link.
 
 import { call, useAction, useQuery } from "./api.js";
+import { IS_GATEWAY } from "./connection.js";
 import { keepPlace, open, updateRoute } from "./navigation.js";
 import { stopPlaying } from "./recording.js";
 import { html, useRef } from "./vendor/preact.js";
@@ -20,18 +21,25 @@ async function askToJoin(text) {
   open({ page: "link", link: text });
 }
 
-export async function follow(text) {
-  if (isInvitation(text)) return askToJoin(text);
-  if (isCatalogue(text)) {
-    const { link } = await call("subscribe", { link: text });
-    return open({ page: "library", catalogue: link });
-  }
+// A gateway's visitor cannot subscribe, and so can open only a catalogue that is on offer.
+async function findCatalogue(text) {
+  if (!IS_GATEWAY) return call("subscribe", { link: text });
+  const found = (await call("catalogues")).find(({ link }) => text.toLowerCase().includes(link));
+  if (!found) throw new Error(t("gateway.notOffered"));
+  return found;
+}
+
+export const follow = async (text) => (isInvitation(text) ? askToJoin(text) : open(await routeTo(text)));
+
+// Resolves to the route that a link leads to, and notes the link's place in its file.
+export async function routeTo(text) {
+  if (isCatalogue(text)) return { page: "library", catalogue: (await findCatalogue(text)).link };
   const { link, path, start, notice } = await call("resolve", { link: text });
   if (Number.isFinite(start)) {
     stopPlaying(); // It may be this very recording, which would keep its own place.
     keepPlace(link, { path }, start);
   }
-  open({ page: "collection", link, file: path, notice });
+  return { page: "collection", link, file: path, notice };
 }
 
 // The field has several lines, because one line would turn the breaks in a wrapped link into spaces.

@@ -4,7 +4,8 @@
 // the route. Browsers write both to disk, may sync them to an online account, and show them to the next page
 // at this origin. So neither may reveal what the user read or searched for.
 //
-// A gateway remembers nothing of its visitors, so there the routes are kept in the tab's session storage.
+// A gateway remembers nothing of its visitors, so there the routes are kept in the tab's session storage. Its
+// pages also have addresses (addresses.js).
 
 import { IS_GATEWAY, send } from "./connection.js";
 import { useState } from "./vendor/preact.js";
@@ -42,7 +43,12 @@ function remember(key, route) {
 
 // The page or the second at which a file was left. It is remembered like a route, and for as long.
 export const placeIn = (link, file) => routes[`${link} ${file.path}`];
-export const keepPlace = (link, file, place) => place === placeIn(link, file) || remember(`${link} ${file.path}`, place);
+
+export function keepPlace(link, file, place) {
+  if (place === placeIn(link, file)) return;
+  remember(`${link} ${file.path}`, place);
+  dispatchEvent(new Event("place"));
+}
 
 const newKey = () => crypto.getRandomValues(new Uint32Array(3)).join("-");
 
@@ -76,7 +82,7 @@ export function watchRoute(greeting, listener) {
 }
 
 // A new address that is opened in this tab differs only in its fragment, so the browser loads nothing.
-onpopstate = () => (location.hash ? location.reload() : onMove());
+onpopstate = () => (location.hash && !(IS_GATEWAY && history.state) ? location.reload() : onMove());
 
 const kept = new Map();
 
