@@ -40,6 +40,7 @@ def expect_on_screen_with_the_focus(page, name):
 def test_a_reader_on_a_phone_opens_saves_deletes_and_runs_out_of_data(page, archivist, reader):
     photos = {f"quay {n}.png": salted(picture("teal")) for n in range(30)} | {"cover.png": picture("red")}
     photos["quay 28.png"] += os.urandom(1_000_000)  # The lowest monthly limit.
+    photos["quay 3.png"] += os.urandom(300_000)  # It shares no piece with the others.
     folders = put(archivist.folder / "photos", photos), put(archivist.folder / "maps", {"a": os.urandom(8)})
     archivist.daemon()
     catalogue = publish(archivist, *folders)

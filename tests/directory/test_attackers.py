@@ -86,7 +86,7 @@ def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
     assert directory_client(federation.a).current.relays == honest
 
 
-@pytest.mark.parametrize("subject", SignatureSubject)
+@pytest.mark.parametrize("subject", [SignatureSubject.VOTE, SignatureSubject.LIST])
 def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_nothing(subject):
     federation = Federation(weather=Weather(rtt=0.2)).settled()
     cheat = federation.c

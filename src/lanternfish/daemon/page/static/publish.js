@@ -155,9 +155,10 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
 
   // Validates a change with the daemon, and adds it to the draft only if it is accepted. The user may make
   // other changes in the meantime, so each change is a function that is applied to the latest draft.
-  async function change(edit, check) {
+  async function change(edit, check, storing) {
     setUnchecked((count) => count + 1);
     try {
+      await storing;
       const next = await call("preview_edition", request(edit(draft)));
       check?.(next);
       setDraft((latest) => ({ ...latest, ...edit(latest) }));
@@ -186,10 +187,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
     setDraft((latest) => ({ ...latest, descriptions: withImported(latest.descriptions, imported) }));
   }
   // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.
-  async function saveRules(path, rules) {
-    await store(path, rules);
-    await change(setting("choices", path, rules));
-  }
+  const saveRules = (path, rules) => change(setting("choices", path, rules), null, store(path, rules));
   const citing = (path, name) => (old) => (name === undefined ? {} : { lasting_names: { ...old.lasting_names, [path]: name } });
   const describing = (path, { lasting_name, ...fields }) => (old) => ({ ...setting("descriptions", path, fields)(old), ...citing(path, lasting_name)(old) });
   // A description that would keep its collection from being published is refused in its dialog.
