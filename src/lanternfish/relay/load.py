@@ -18,7 +18,7 @@ from collections.abc import Hashable, Iterable
 from random import Random
 
 from lanternfish.link import CELL_WIRE_BYTES, Uplink
-from lanternfish.link.scheduling.uplink import FLOW_STATS_INTERVAL_S
+from lanternfish.link.scheduling.flow_rates import FLOW_STATS_INTERVAL_S
 from lanternfish.onion.handshake import MAX_LOAD_CLASS
 
 # Class 0 has at least this much room, in cells per second, and the room halves with every second class.

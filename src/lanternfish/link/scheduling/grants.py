@@ -239,8 +239,9 @@ class Grants:
             budget -= min(budget / 2, RISE_FACTOR * rise)
             self._update_level(rates, budget, seconds)
             self._grant_to_relays(now)
-        else:
+        elif self._level < math.inf:
             self._level = self._uplink.max_inflow = math.inf
+            self._release_relays(now)
         self._grant_to_users(budget, now)
 
     def _update_level(self, rates: list[float], budget: float, seconds: float) -> None:
@@ -248,7 +249,7 @@ class Grants:
         counted = max(1.0, min(self.arriving, sum(rates) + MAX_OTHER_FRACTION * budget) - excess)
         # The level stays near the fastest circuit's rate, so that lowering it takes effect at once.
         means = [each.usage / len(link.circuits) for link, each in self._inflows.items() if link.circuits]
-        fastest = max(self._uplink.flow_queue_rates[-1:] + means, default=budget)
+        fastest = max(self._uplink.flow_rates.ascending[-1:] + means, default=budget)
         room = max(budget / 2 - counted, PROBING_ROOM_FACTOR * (budget - counted) / _busy_count(rates))
         most = 1.25 * fastest + max(0.0, room)
         gain = LEVEL_FALL_PER_S if counted > budget else LEVEL_RISE_PER_S
@@ -263,6 +264,11 @@ class Grants:
                 rate = min(self._level, MAX_GRANT_GAIN * inflow.usage)
                 is_stale = now > inflow.granted_at + GRANT_LIFETIME_S / 3
                 (inflow.send if is_stale else inflow.offer)(rate, now)
+
+    def _release_relays(self, now: float) -> None:
+        for inflow in self._inflows.values():
+            if inflow.is_relay and now < inflow.granted_at + GRANT_LIFETIME_S:
+                inflow.send(self.line.capacity(self._sending), now)
 
     def _update_budget(self, cells: float, seconds: float, now: float) -> float:
         sending = self._sending
@@ -281,7 +287,7 @@ class Grants:
             self._tight_until = min(self._tight_until, now)
         if now >= self._tight_until:
             return capacity
-        rates, root = self._uplink.flow_queue_rates, math.sqrt(capacity)
+        rates, root = self._uplink.flow_rates.ascending, math.sqrt(capacity)
         needed = CROWDED_CELLS_PER_S * (len(rates) - bisect(rates, CROWDED_CELLS_PER_S / 2))
         headroom = HEADROOM_FACTOR * root
         if now < self._opened_at + OPENING_S:

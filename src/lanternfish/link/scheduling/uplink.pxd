@@ -33,8 +33,8 @@ cdef class FlowQueue:
     cpdef wake(self, double now)
 
 cdef class Uplink:
-    cdef public object flow_queue_rates, max_inflow, on_flow_rates, utilisation
-    cdef public object _backlog_marks, _backlog_pace, _catch_up, _parked, _saved_rate
+    cdef public object flow_rates, max_inflow, on_flow_rates, utilisation
+    cdef public object _catch_up, _parked, _saved_rate
     cdef public object estimator, _departures, _handshakes, _host
     cdef public long long pushed_cells, queued, sent_cells, _order, _paced_cells
     cdef public double held_until, _free_at, _most_queued, _quiet_lead, _virtual
@@ -45,7 +45,6 @@ cdef class Uplink:
     cdef readonly QuietQueue _quiet
     cdef readonly Timer _pace_timer, _stats_timer, _timer
     cdef bint claim_timestamp(self, double now) except -1
-    @cython.locals(claimants=Py_ssize_t, left=double, rate=double)
     cpdef fair_rate(self, double now)
     cpdef count_departure(self, double now)
     @cython.locals(queued_at=double)

@@ -19,6 +19,11 @@ from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KI
 from lanternfish.link.lines.saved_rate import SavedRate
 from lanternfish.link.lines.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
 from lanternfish.link.scheduling.catch_up import RELAY_CATCH_UP_S, CatchUp
+from lanternfish.link.scheduling.flow_rates import (
+    CROWDED_BELOW_FAIR_CELLS_PER_S,
+    FLOW_STATS_INTERVAL_S,
+    FlowRates,
+)
 from lanternfish.link.scheduling.pace import MAX_UNPACED_NOISE, PACE_CATCH_UP_S, Grant, Pace
 from lanternfish.link.scheduling.quiet import BUNCHED_NOISE, BUSY_NOISE, Noise, QuietQueue
 from lanternfish.wire import Address
@@ -52,13 +57,8 @@ CELLS_PER_TURN = 192
 RUNS_ABOVE_LOAD, CELLS_PER_RUN = 0.5, 16
 MIN_IDLE_FRACTION = 0.1
 
-FLOW_STATS_INTERVAL_S = 1.0  # The seconds between updates of the flow queues' rate statistics.
 # A flow queue stops counting as active when its decaying count of sent cells falls to this value.
 MIN_ACTIVE_FLOW_CELLS = 0.2
-# The rate that a backlogged flow queue gets is measured over this many updates of the rate statistics.
-FAIR_RATE_AVERAGING_UPDATES = 8
-# The uplink counts as crowded when a new circuit's fair rate would be below 10 kbit/s.
-CROWDED_BELOW_FAIR_CELLS_PER_S = 10_000 / 8 / CELL_WIRE_BYTES
 
 _DATA_KIND = int(CellKind.DATA)
 _DATA = _DATA_KIND << CELL_KIND_SHIFT
@@ -235,15 +235,9 @@ class Uplink:
         self._paced_cells = 0  # The cells that waited there at the last update of the statistics.
         self._pace_timer = host.timer(self._release_paced)
         self._active: list[FlowQueue] = []
-        # The recent rates of the active flow queues, in cells per second and in ascending order.
-        self.flow_queue_rates: list[float] = []
+        self.flow_rates = FlowRates()
         # Receives the user and the rate of each circuit's active flow queue, at every update of those rates.
         self.on_flow_rates: Callable[[list[tuple[Hashable, float]], float], None] | None = None
-        # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
-        # virtual time advances by exactly the number of cells that a backlogged flow queue sends. Virtual
-        # time is therefore recorded at each update of the rate statistics, to measure the fair rate.
-        self._backlog_marks: deque[float] = deque(maxlen=FAIR_RATE_AVERAGING_UPDATES + 1)
-        self._backlog_pace = math.inf
         self._stats_timer = host.timer(self._update_stats)
         self._departures = self._new_departure_window()
         self._saved_rate = SavedRate(host, estimator)
@@ -317,13 +311,7 @@ class Uplink:
 
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
-        left, claimants = min(self.rate, self.max_inflow) / CELL_WIRE_BYTES, len(self.flow_queue_rates) + 1
-        for rate in self.flow_queue_rates:
-            if rate * claimants >= left:
-                break
-            left -= rate
-            claimants -= 1
-        return min(left / claimants, self._backlog_pace)
+        return self.flow_rates.fair_rate(min(self.rate, self.max_inflow) / CELL_WIRE_BYTES)
 
     def is_crowded(self, now: float) -> bool:
         return self.fair_rate(now) < CROWDED_BELOW_FAIR_CELLS_PER_S
@@ -588,22 +576,13 @@ class Uplink:
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self.flow_queue_rates = sorted([each._recent / FLOW_STATS_INTERVAL_S for each in self._active])
+        rates = [each._recent / FLOW_STATS_INTERVAL_S for each in self._active]
+        self.flow_rates.update(rates, self._virtual, self._idle)
         if self.on_flow_rates:
             circuits = [each for each in self._active if each._circuit]
             self.on_flow_rates([(each.user, each._recent / FLOW_STATS_INTERVAL_S) for each in circuits], now)
-        self.utilisation = min(1.0, sum(self.flow_queue_rates) * self.estimator.spacing)
+        self.utilisation = min(1.0, sum(self.flow_rates.ascending) * self.estimator.spacing)
         self._paced_cells = sum([len(each._cells) for entry in self._paced for each in entry[2].waiting])
-        marks = self._backlog_marks
-        if self._idle:
-            marks.clear()
-        marks.append(self._virtual)
-        whole = len(marks) > FAIR_RATE_AVERAGING_UPDATES
-        self._backlog_pace = (
-            (marks[-1] - marks[0]) / (FAIR_RATE_AVERAGING_UPDATES * FLOW_STATS_INTERVAL_S)
-            if whole
-            else math.inf
-        )
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._saved_rate.review()
