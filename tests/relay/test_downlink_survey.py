@@ -194,3 +194,23 @@ def test_a_malformed_or_empty_request_draws_no_train(body):
     end.link.send_message(trains.TRAIN_MESSAGE_TYPE, body, rig.now)
     rig.run(0.6)
     assert sender.up.packets == before
+
+
+def test_a_relay_whose_whole_line_was_throttled_fills_its_uplink_as_soon_as_it_recovers():
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(20, up=20 * MBIT, down=100 * MBIT)
+    senders = rig.let_measure(relay, mbit=40)
+    rig.run(5)
+    ends = load(rig, relay, 22)
+    for sender in senders:
+        rig.bulk(relay, sender)
+    rig.run(3)
+    relay.up.rate = relay.down.rate = 3 * MBIT
+    rig.run(60)
+    assert believed_mbit(relay) < 3.5
+    relay.up.rate, relay.down.rate = 20 * MBIT, 100 * MBIT
+    for sender in senders:
+        sender.node.links.is_relay = lambda address: False  # No more trains come.
+    rig.run(15)  # The uplink's estimate takes up to 10 s.
+    cells = sum(len(arrivals(end, relay, since=rig.now - 3)) for end in ends)
+    assert cells / 3 > cells_per_second(20)

@@ -62,10 +62,8 @@ class DownlinkSurvey:
         self._is_measuring = self._lacks_senders = False
         self._pause_s = self._doubt_pause_s = FIRST_PAUSE_S
         self._doubt_due, self._step = -math.inf, STEP_FACTOR
-        self._full_at_rate = 0.0  # What the last attempt showed, if it filled the line.
-        self._best_rate = (
-            0.0  # The most that the line has shown since it was last settled, as far as it matters.
-        )
+        self._was_full = False  # Whether the last attempt filled the line.
+        self._measured_until = -math.inf  # The first attempt after this starts afresh.
 
     def on_new_list(self, now: float) -> None:
         if self._lacks_senders:
@@ -149,6 +147,9 @@ class DownlinkSurvey:
             if not link.circuits and not link.standing:
                 link.close(now)
         self._is_measuring = False
+        if now >= self._measured_until:
+            self._line.set_capacity(self._upload)
+            self._measured_until = now + SURVEY_INTERVAL_S / 2
         pause_s = self._learn(time_trains(cells))
         self._timer.set(now + pause_s * self._host.random.uniform(0.5, 1.0))
 
@@ -158,18 +159,12 @@ class DownlinkSurvey:
         has_gained = result.rate > MIN_GAIN_FACTOR * line.capacity(upload)
         self._step = BOLD_STEP_FACTOR if has_gained and not result.was_full else STEP_FACTOR
         line.raise_capacity(result.rate)
-        earlier, self._full_at_rate = self._full_at_rate, result.rate * result.was_full
-        self._best_rate = max(self._best_rate, min(result.rate, AMPLE_UPLINKS * upload))
-        if earlier and result.was_full:
-            line.set_capacity(max(earlier, result.rate))
-            # A line that was faster may only be in use by the household, so it is tried again, ever later.
-            is_settled = MIN_GAIN_FACTOR * result.rate > self._best_rate or self._pause_s == SURVEY_INTERVAL_S
-        else:
-            is_settled = (result.rate if result.was_full else line.capacity(upload)) >= AMPLE_UPLINKS * upload
-        if not is_settled:
+        # A line that was faster may only be in use by the household, so it is tried again, ever later.
+        is_found = self._was_full and result.was_full and not line.is_contradicted(upload)
+        self._was_full = result.was_full
+        if not is_found and line.capacity(upload) < AMPLE_UPLINKS * upload:
             return FIRST_PAUSE_S if has_gained else self._lengthen_pause()
-        self._best_rate = min(self._best_rate, line.capacity(upload))
-        self._pause_s, self._full_at_rate = FIRST_PAUSE_S, 0.0
+        self._pause_s, self._was_full = FIRST_PAUSE_S, False
         return SURVEY_INTERVAL_S
 
     def _lengthen_pause(self) -> float:

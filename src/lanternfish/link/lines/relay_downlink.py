@@ -1,7 +1,7 @@
 """What a relay knows of its downlink's capacity. Rates are in cells a second.
 
-A relay takes its line to be symmetric until trains from other relays have shown more. Users' traffic never
-raises that capacity. It lowers it only by filling the line, and trains then test the verdict.
+A relay takes its line to be symmetric until trains from other relays have shown more. Trains only raise that
+capacity. Only a standing queue lowers it, and only until the line delivers more than it did then.
 journal/measuring-the-downlink.md has the measurements, and the designs that lost.
 """
 
@@ -15,6 +15,8 @@ from lanternfish.link.lines.witnesses import DelaySample, Witnesses
 FULL_DELAY_S, NEAR_FRACTION = 0.012, 0.9
 # A queue that contradicts the known capacity must stand for this long. A pause on the way makes a brief one.
 CONTRADICTION_S = 0.5
+# A queue's verdict is void once the line has delivered this multiple of it for this long.
+DISPROOF_FACTOR, DISPROOF_S = 1.25, 1.0
 MAX_FULL_S = 4.0  # The time for which the line has been full is counted up to this.
 
 
@@ -32,10 +34,15 @@ class RelayDownlink:
         # trains, such as an authority, knows no limit until it has met one.
         self._measured = self._capacity = math.inf
         self._queued_cells = self._queued_s = 0.0  # What has arrived through the present queue.
+        self._faster_s = 0.0  # How long arrivals have disproved the capacity, less the time since.
 
     def capacity(self, sending: float) -> float:
         """It is never less than the uplink's rate, which limits what a lie or a flood can cost."""
         return max(self._capacity, sending)
+
+    def is_contradicted(self, sending: float) -> bool:
+        """Whether a queue has shown the line to be slower than the trains did."""
+        return self.capacity(sending) < NEAR_FRACTION * self._measured
 
     def set_capacity(self, rate: float) -> None:
         self._measured = self._capacity = rate
@@ -49,7 +56,12 @@ class RelayDownlink:
 
     def review(self, cells: float, seconds: float, sending: float, now: float) -> bool:
         """Returns whether the line was full in the last `seconds`, in which it delivered `cells`."""
-        before, arriving = self.capacity(sending), cells / seconds
+        arriving = cells / seconds
+        is_faster = arriving > DISPROOF_FACTOR * self._capacity
+        self._faster_s = max(0.0, self._faster_s + (seconds if is_faster else -seconds))
+        if self._faster_s > DISPROOF_S:
+            self._capacity, self._faster_s = self._measured, 0.0
+        before = self.capacity(sending)
         may_judge = arriving > NEAR_FRACTION * sending and now > self.trains_until
         reading = self._witnesses.reading(now) if may_judge else None
         is_near = arriving > NEAR_FRACTION * before
@@ -65,6 +77,6 @@ class RelayDownlink:
         if not is_near and self.full_s < CONTRADICTION_S and before < math.inf:
             return False
         self._capacity = min(self._measured, self._queued_cells / self._queued_s)
-        if self.capacity(sending) < NEAR_FRACTION * self._measured:
+        if self.is_contradicted(sending):
             self.on_contradicted(now)
         return True
