@@ -28,7 +28,7 @@ MIN_WITNESSES = 3
 MIN_WITNESSES_AT_RELAY = REPORTS_OUTVOTED_BY_A_DENIAL * NEIGHBOURS_PINGED_FOR_DELAY + 1
 TIME_TO_DENY_S = 1.0  # Weak evidence counts once it has stood for this long.
 # Once a queue has been agreed for this long, the median says how bad it is. Otherwise a minority could keep
-# the cuts too shallow.
+# the cuts too shallow. While a relay's queue falls, its cut is deep enough.
 MEDIAN_AFTER_S = 0.8
 GROWING_QUEUE_FACTOR = 1.3
 MAX_UNLISTED_LOSS = 0.5  # The most loss that other neighbours can add to a queue that relays have seen.
@@ -69,6 +69,7 @@ class _Case:
     opened_at: float
     onset: float  # When the first cells that met it were sent.
     agreed_at: float = math.inf
+    deepest_s: float = 0.0  # The longest median queue since then.
     withheld: Reading | None = None  # The last doubted reading in which the queue still grew.
 
 
@@ -186,8 +187,10 @@ class Witnesses:
         if withheld := case.withheld:  # The buffer may have filled since, which hides the line's rate.
             case.withheld = None
             return withheld
-        if now > case.agreed_at + MEDIAN_AFTER_S:
-            median = _ranked(voters.values(), (len(voters) - 1) // 2)
+        median = _ranked(voters.values(), (len(voters) - 1) // 2)
+        case.deepest_s = max(case.deepest_s, median.queue_s)
+        is_draining = self._at_relay and median.queue_s < case.deepest_s - TARGET_DELAY_S
+        if now > case.agreed_at + MEDIAN_AFTER_S and not is_draining:
             agreed = median._replace(loss=median.loss or agreed.loss)  # Most of the links may be idle.
         if relays and not any(each.loss for each in relays.values()):  # They carry too little to measure it.
             losses = [each.loss for each in _testimony(self._others, now).values()]

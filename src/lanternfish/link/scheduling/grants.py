@@ -77,9 +77,9 @@ MIN_HEADROOM_FRACTION, HEADROOM_FACTOR = 0.12, 5.5
 # each busy circuit keeps this rate.
 OPENING_S, OPENING_HEADROOM_FACTOR, CROWDED_CELLS_PER_S = 5.0, 7.5, 2.0
 
-# A queue that stands for MAX_FULL_S shows that grants are being ignored. The relay then forwards only the
-# first fraction of its downlink, which slows any sender that heeds delay, and leaves room for its bursts. It
-# grants only the second fraction, so that those who ignore grants go on showing it.
+# A queue that stands for MAX_FULL_S, or half as long beside exceeded grants, shows that they are ignored. The
+# relay then forwards only the first fraction of its downlink, which slows any sender that heeds delay, and
+# leaves room for its bursts. It grants only the second, so that those who ignore grants go on showing it.
 OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 0.6, 0.45
 # That ends once the cells beyond the grants have been less than this fraction of the downlink for this long.
 MIN_IGNORED_FRACTION, OVERRUN_S = 0.02, 5.0
@@ -188,6 +188,7 @@ class Grants:
         self._absorbed = 0.0  # The part of the arrivals that ends here, and needs no room in the uplink.
         self._pushed_at_round = self._bytes_at_round = 0
         self._level = math.inf  # The rate of each circuit, while the downlink is tight.
+        self._overflowing_s = 0.0  # How long the line has been full despite the grants, less the time since.
         self._round_at = self._opened_at = self._tight_until = self._overrun_until = -math.inf
 
     def on_timestamp(self, link: GrantedLink, heard: int, queued_s: float, at: float, now: float) -> None:
@@ -278,7 +279,7 @@ class Grants:
         is_narrow = capacity < NARROW_UPLINKS * sending
         if is_full or (is_near and (is_narrow or now < self._tight_until)):
             self._tight_until = now + TIGHT_S
-        if self._is_overrun(capacity, now):
+        if self._is_overrun(is_full, capacity, seconds, now):
             self._uplink.estimator.set_downlink_limit(OVERRUN_FORWARDED_FRACTION * capacity * CELL_WIRE_BYTES)
             self._tight_until = now + TIGHT_S
             return OVERRUN_BUDGET_FRACTION * capacity
@@ -294,14 +295,16 @@ class Grants:
             headroom = max(headroom, min(OPENING_HEADROOM_FACTOR * root, capacity - needed))
         return max(0.6 * capacity, capacity - max(headroom, MIN_HEADROOM_FRACTION * capacity))
 
-    def _is_overrun(self, capacity: float, now: float) -> bool:
+    def _is_overrun(self, is_full: bool, capacity: float, seconds: float, now: float) -> bool:
         """Whether neighbours that ignore their grants would keep the downlink full."""
-        if self.line.full_s == MAX_FULL_S:
+        is_suspected = self.line.full_s > 0 or now < self._overrun_until
+        ignored = sum([each.beyond_grant(now) for each in self._inflows.values()]) if is_suspected else 0.0
+        is_ignored = ignored > MIN_IGNORED_FRACTION * capacity
+        # Such a neighbour's queue comes and goes with its probes, so cells beyond a grant are evidence too.
+        change_s = seconds * ((1 if is_full else -1) + is_ignored)
+        self._overflowing_s = min(MAX_FULL_S, max(0.0, self._overflowing_s + change_s))
+        if self._overflowing_s == MAX_FULL_S or (is_ignored and now < self._overrun_until):
             self._overrun_until = now + OVERRUN_S
-        elif now < self._overrun_until:
-            ignored = sum([each.beyond_grant(now) for each in self._inflows.values()])
-            if ignored > MIN_IGNORED_FRACTION * capacity:
-                self._overrun_until = now + OVERRUN_S
         return now < self._overrun_until
 
     def _grant_to_users(self, budget: float, now: float) -> None:
