@@ -13,7 +13,9 @@ from lanternfish.link.lines.line import MIN_QUEUE_DELAY_S as MIN_QUEUE_DELAY_S
 from lanternfish.link.lines.witnesses import NEIGHBOURS_PINGED_FOR_DELAY as NEIGHBOURS_PINGED_FOR_DELAY
 from lanternfish.link.lines.witnesses import DelaySample, Witnesses
 
-USABLE_FRACTION_OF_RATE_LIMIT = 0.98  # The rate never exceeds this fraction of the configured ceiling.
+# The rate never exceeds this fraction of the configured ceiling. A relay's ceiling is what downloads run out
+# of, so it keeps only enough to drain a burst from its modem.
+USABLE_FRACTION_OF_RATE_LIMIT, USABLE_FRACTION_AT_RELAY = 0.98, 0.995
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.
 INITIAL_UPLINK_BYTES_PER_S = 500_000.0
 MIN_PROVEN_FRACTION = 0.8  # A rate is proven once this part of it has been delivered.
@@ -49,6 +51,7 @@ class UplinkEstimator:
 
         The `ask_others` callback pings neighbours other than those named, and returns whether there were any.
         """
+        self._usable_fraction = USABLE_FRACTION_AT_RELAY if at_relay else USABLE_FRACTION_OF_RATE_LIMIT
         self._first_rate = ceiling or INITIAL_UPLINK_BYTES_PER_S
         self.line = LineEstimator(self._first_rate, yields=at_relay)
         ask_others = RationedAsking(ask_others, lambda: self.rate) if at_relay else ask_others
@@ -65,7 +68,7 @@ class UplinkEstimator:
 
     def set_ceiling(self, ceiling: float | None) -> None:
         self.ceiling = ceiling
-        self.line.ceiling = USABLE_FRACTION_OF_RATE_LIMIT * (ceiling or math.inf)
+        self.line.ceiling = self._usable_fraction * (ceiling or math.inf)
         self._apply()
 
     def set_downlink_limit(self, rate: float) -> None:

@@ -1,7 +1,7 @@
 """How much lost time a relay's shaper makes up for after its process has stood still.
 
 The burst with which it catches up waits in the modem, and keeps the line busy through the next pause. That
-queue drains only by the shaper's 2% margin, and quiet circuits wait in it too. So a relay catches up by the
+queue drains only by the shaper's margin, and quiet circuits wait in it too. So a relay catches up by the
 least that keeps its loss near `TOLERATED_LOSS`: by nothing extra while it keeps up, or has no backlog.
 journal/catching-up.md measures the gain and the cost.
 """
