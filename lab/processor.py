@@ -174,6 +174,7 @@ class PacedMachine(Machine):
         node = super().start(make)
         self._socket: list[Waiting] = []
         self._pacer = LoopPacer(self.host, self._simulator.now)
+        self.host.stamps_arrivals = True
         self._moved = 0
         self._rests_until = self._resume_at = 0.0
         return node

@@ -88,3 +88,22 @@ def test_long_turns_end_at_once_when_delay_matters(cause):
     else:
         user.downlink.is_bottleneck = True
     assert user.turn_after(1, 20, 300) == 0.005
+
+
+def test_a_user_who_only_receives_rests_for_longer_if_arrivals_are_stamped():
+    user = PacedUser()
+    user.host.stamps_arrivals = True
+    assert user.turn_after(20, 20, 300) == 0.02
+    assert user.turn_after(10, 20, 300) == 0.08
+    assert user.turn_after(1, 120, 300) == 0.02
+    assert user.turn_after(1, 20, 300) == 0.08
+    user.host.stamps_arrivals = False
+    assert user.turn_after(1, 20, 300) == 0.02
+
+
+def test_an_arrival_leaves_out_the_loops_rest_but_not_its_lateness():
+    host = Host(Random(0))
+    host.turn = 0.5
+    assert host.unrested_arrival(10) == 10
+    for host.arrived_at, arrival in (9.75, 9.75), (8, 9.5):
+        assert host.unrested_arrival(10) == arrival

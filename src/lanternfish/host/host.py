@@ -99,6 +99,7 @@ class Host:
         # process. A driver that cannot tell leaves this infinite, and says how long the wait can have been.
         self.arrived_at = math.inf
         self.unknown_wait_s = 0.0
+        self.stamps_arrivals = False  # Whether the driver could tell for the latest datagram.
         # Returns the seconds for which arriving cells and due timers may wait, so that the driver wakes less
         # often. The driver asks a few times a second.
         self.tolerable_wait_s: Callable[[float], float] = lambda now: 0.0
@@ -128,6 +129,11 @@ class Host:
     def unix_time(self, now: float) -> float:
         """Converts `now` to Unix time. `now` is monotonic time, which is meaningless to other nodes."""
         return now + self.unix_offset
+
+    def unrested_arrival(self, now: float) -> float:
+        """Returns when the present datagram would have been delivered if the loop did not rest."""
+        at, earliest = self.arrived_at, now - self.turn
+        return now if at > now else at if at > earliest else earliest
 
     def send_delay_s(self, made_at: float) -> float:
         """Returns how long a datagram that was made at this time waited in the outbox, if that was long."""

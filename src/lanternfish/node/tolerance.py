@@ -4,8 +4,6 @@ A slow transfer spends most of its processor time on waking up, and hardly notic
 a round trip of a second. journal/long-turns.md has the figures.
 """
 
-import math
-
 from lanternfish.host import Host
 from lanternfish.link import Uplink
 from lanternfish.transport import DownlinkAllocator
@@ -15,6 +13,13 @@ from lanternfish.transport import DownlinkAllocator
 STEADY_AFTER_S, MAX_STEADY_S = 6.0, 8.0
 # The range of slow traffic, in cells sent and data cells received. Faster traffic fills short turns well.
 SLOW_CELLS_PER_S = (5, 800)
+
+MAX_WAIT_S = 0.02
+# A user who has only received and acknowledged for this long lets cells wait for the longer time, if the
+# system stamps their arrivals. The seeders then see no more noise, and the download ends under 1% later.
+RECEIVING_AFTER_S, MAX_RECEIVING_WAIT_S = 20.0, 0.08
+# Whoever sends more for each cell received, beyond so many cells, is probably seeding, and must pace them.
+MAX_ACKS_PER_CELL, SPARE_CELLS = 0.25, 8
 
 # The cells to send that gather during a wait may fill this much of the shaper's largest burst. The remainder
 # lets the rate grow.
@@ -30,7 +35,7 @@ class WaitTolerance:
         self._downlink = downlink
         self._sent = self._arrived = 0
         self._reviewed_at = now
-        self._steady_s = 0.0
+        self._steady_s = self._receiving_s = self._excess_sent = 0.0
 
     def review(self, now: float) -> float:
         """Returns the longest tolerable wait in seconds, judging by the traffic since the last call."""
@@ -43,8 +48,13 @@ class WaitTolerance:
         else:
             self._steady_s = max(self._steady_s - elapsed, 0.0)
         self._sent, self._arrived, self._reviewed_at = uplink.sent_cells, downlink.arrived, now
+        excess = self._excess_sent + sent - MAX_ACKS_PER_CELL * arrived
+        self._excess_sent = min(max(0.0, excess), 2 * SPARE_CELLS)
+        self._receiving_s = self._receiving_s + elapsed if self._steady_s >= STEADY_AFTER_S else 0.0
         # On a full downlink, a wait would be mistaken for part of the queue that is being kept short.
         if self._steady_s < STEADY_AFTER_S or downlink.is_bottleneck:
             return 0.0
         burst_cells = uplink.estimator.burst_s / uplink.estimator.spacing
-        return MAX_BURST_FRACTION * burst_cells * elapsed / sent if sent else math.inf
+        only_receives = self._receiving_s > RECEIVING_AFTER_S and self._excess_sent < SPARE_CELLS
+        longest = MAX_RECEIVING_WAIT_S if only_receives and self._host.stamps_arrivals else MAX_WAIT_S
+        return min(longest, MAX_BURST_FRACTION * burst_cells * elapsed / sent) if sent else longest

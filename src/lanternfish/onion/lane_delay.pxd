@@ -15,6 +15,7 @@ cdef class _FixedDelayQueue:
     cpdef _deliver_due(self, double now)
 
 cdef class DelayedLink(CellTransmitter):
+    cdef object _host
     cdef readonly Link link
     cdef readonly double delay
     cdef _FixedDelayQueue _inward, _outward

@@ -7,6 +7,7 @@ by sending an introduction along one lane and timing the circuit that arrives al
 
 from collections import deque
 from collections.abc import Callable
+from math import inf
 from typing import Any
 
 from lanternfish.host import Host
@@ -50,9 +51,11 @@ class _FixedDelayQueue:
                 due = self._uplink.held_until
             if due > now:
                 self._timer.set(due)
-                return
+                break
             cells.popleft()
+            self._host.arrived_at = due
             deliver(head, body, now)
+        self._host.arrived_at = inf
 
 
 class DelayedLink(CellTransmitter):
@@ -60,7 +63,7 @@ class DelayedLink(CellTransmitter):
 
     def __init__(self, host: Host, link: Link, uplink: Uplink, delay: float) -> None:
         super().__init__()
-        self.link = link
+        self._host, self.link = host, link
         self.delay = delay  # The delay added to a round trip, in seconds.
         self._outward = _FixedDelayQueue(host, delay / 2, uplink)
         self._inward = _FixedDelayQueue(host, delay / 2)
@@ -75,7 +78,7 @@ class DelayedLink(CellTransmitter):
     def receive(
         self, deliver: Callable[[CellKind, bytes, float], None], kind: CellKind, body: bytes, now: float
     ) -> None:
-        self._inward.hold(deliver, kind, body, now)
+        self._inward.hold(deliver, kind, body, self._host.unrested_arrival(now))
 
     def _transmit_now(self, head: int, body: bytes, now: float) -> None:
         if self.link.is_open:

@@ -3,7 +3,7 @@
 Waking up costs as much processor time as handling several cells, so a node with steady traffic lets a few
 cells accumulate. On an overloaded machine it lets more accumulate. A deliberate sleep is short and regular
 and leaves time for other processes, whereas a delay imposed by the operating system's scheduler is neither.
-A node that tolerates the wait, such as a slow downloader, takes those longer turns on an idle machine too.
+A node that tolerates the wait, such as a slow downloader, takes longer turns on an idle machine too.
 journal/cell-cost.md has the figures.
 """
 
@@ -16,6 +16,9 @@ CELLS_PER_LOOP_ITERATION_RANGE = (8, 48)
 MAX_LOOP_ITERATION_RANGE_S = (0.005, 0.02)
 # The average lateness of the loop's wake-ups on an idle machine and on an overloaded machine.
 WAKEUP_LATENESS_RANGE_S = (0.0004, 0.002)
+
+# A relay asks the system for slices of about one turn's work, so that other programs do not hold it up.
+RELAY_SLICE_S = 0.0004
 
 MIN_LOOP_ITERATION_S = 0.002
 # Above this rate of cells, the loop sleeps two milliseconds longer to save processor time.
@@ -58,8 +61,8 @@ class LoopPacer:
             ),
             1,
         )
-        usual, needed, longest = (_turn_length(cells_per_s, each) for each in (0, shortage, 1))
-        rest = min(longest, self._host.tolerable_wait_s(now))
+        usual, needed = (_turn_length(cells_per_s, each) for each in (0, shortage))
+        rest = _gathering_s(cells_per_s, CELLS_PER_LOOP_ITERATION_RANGE[1], self._host.tolerable_wait_s(now))
         self.turn, self._host.turn = max(needed, rest), max(usual, rest)
         self._host.lag = needed - usual + shortage * self._lateness
         self._host.load += (min(1, self.busy / elapsed) - self._host.load) / 2
@@ -76,6 +79,11 @@ def _turn_length(cells_per_s: float, shortage: float) -> float:
         idle + (starved - idle) * shortage
         for idle, starved in (CELLS_PER_LOOP_ITERATION_RANGE, MAX_LOOP_ITERATION_RANGE_S)
     )
+    return _gathering_s(cells_per_s, cells, longest)
+
+
+def _gathering_s(cells_per_s: float, cells: float, longest: float) -> float:
+    """Returns the time in which so many cells gather, up to `longest`."""
     if cells_per_s * longest < 0.5:
         return 0  # Traffic is so light that sleeping would not batch any cells.
     shortest = MIN_LOOP_ITERATION_S * (2 if cells_per_s > HEAVY_LOAD_CELLS_PER_S else 1)

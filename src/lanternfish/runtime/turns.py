@@ -98,8 +98,10 @@ class Turns:
                     ready_streams.append(descriptor)
                 elif self._receive_batch(descriptor, receive) >= MAX_RECEIVE_BATCH:
                     sleep_until = 0.0
-            if ready_streams and streams and not streams.receive(ready_streams, receive):
-                sleep_until = 0.0
+            if ready_streams and streams:
+                host.stamps_arrivals = False
+                if not streams.receive(ready_streams, receive):
+                    sleep_until = 0.0
             self._finish_turn(began)
 
     def send_outbox(self) -> None:
@@ -117,6 +119,7 @@ class Turns:
         # cells seem to arrive before they were sent, which would corrupt the delay estimates.
         now = self._clock()
         host, count, times = self._host, len(batch), self._udp.arrival_times
+        host.stamps_arrivals = bool(times)
         if count > 1 and not times:
             host.unknown_wait_s = now - self._emptied_at
         if count < MAX_RECEIVE_BATCH:

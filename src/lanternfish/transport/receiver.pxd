@@ -9,7 +9,7 @@ cdef long long _CELL_NUMBER_LIMIT
 
 
 cdef class _Receiver:
-    cdef public object _on_message, _downlink, _marks, _streams
+    cdef public object _on_message, _downlink, _marks, _streams, _arrival
     cdef public CellDecryptor _opener
     cdef public Timer _timer
     cdef public bytes _header
@@ -21,7 +21,7 @@ cdef class _Receiver:
     cpdef receive(self, payload, now)
 
     # A shift by a C integer would overflow, so `behind` stays an object.
-    @cython.locals(ahead=cython.longlong, behind=object, lag_s=double, unreported=cython.longlong)
+    @cython.locals(ahead=cython.longlong, at=double, behind=object, lag_s=double, unreported=cython.longlong)
     cpdef _record(self, long long number, double now)
 
     cdef double _clock(self, double now)

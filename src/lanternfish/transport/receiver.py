@@ -75,7 +75,7 @@ class _Receiver:
         self.on_pong: Callable[[int, float], object] = no_op_callback
         self.is_background: Callable[[], bool] = lambda: False
         self._drops = host.drops
-        self._streams = host.streams
+        self._streams, self._arrival = host.streams, host.unrested_arrival
         self._sealer = CellEncryptor(keys.send)
         self._opener = CellDecryptor(keys.receive)
         self._wake = wake
@@ -204,10 +204,11 @@ class _Receiver:
             self._in_sequence += 1
             self._end = number + 1
             lag_s = self._streams.lag_s
-            self._end_lag_s = lag_s and min(lag_s, self._end_lag_s + now - self._end_at)
-            self._end_at = now
+            at = max(self._end_at, self._arrival(now))
+            self._end_lag_s = lag_s and min(lag_s, self._end_lag_s + at - self._end_at)
+            self._end_at = at
             if not unreported % self._mark_every:
-                self._marks.append((number, self._clock(now)))
+                self._marks.append((number, self._clock(at)))
         elif (behind := -ahead) < ACK_BITMAP_BITS:
             self._bitmap = self._complete_bitmap() | 1 << behind
         if unreported >= self._every:
