@@ -108,6 +108,8 @@ def relay(
     from lanternfish.operator.memory_usage import monitor_memory
     from lanternfish.operator.upnp import PortMapping
     from lanternfish.operator.volunteer import ManagedRelay
+    from lanternfish.runtime.loop_pacer import RELAY_SLICE_S
+    from lanternfish.system.scheduling import ask_for_short_slices
 
     if upnp and announce:
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
@@ -151,6 +153,7 @@ def relay(
             is_restarting = True
             volunteer.stop(process.schedule_shutdown, now)
 
+        ask_for_short_slices(RELAY_SLICE_S)
         monitor_memory(
             node,
             now,

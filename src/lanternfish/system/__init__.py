@@ -2,6 +2,7 @@
 
 posix.py, windows.py    files and processes: the same functions twice, described in posix.py
 sockets.py, pipes.py    waiting for datagrams, and the control channel
+scheduling.py           waking promptly on a busy machine
 names.py                names that Windows cannot hold
 desktop.py              opening links, and starting at login
 win32.py                the calls of Windows that Python does not offer
