@@ -94,6 +94,7 @@ If you read only a few entries, read these five:
 | [Jobs of many queues take turns](many-threads.md) | Why a restart with thousands of collections spent its time in the kernel. |
 | [Ordinary days](ordinary-days.md) | What slows steady arrivals of mixed sizes, and how was the controller tuned for them? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |
+| [The scheduler's rules](scheduler-rules.md) | Which rules of the fair queue and the grants measurably help? |
 | [Switching rules off](rules-off.md) | Which of the download heuristics measurably help? |
 | [Avoiding bad relays](going-round-trouble.md) | How does a download move away from a relay that has died or slowed? |
 | [Stalling seeders](stalling-seeders.md) | How long can seeders that corrupt or withhold the manifest keep a downloader from an honest one? |

@@ -31,7 +31,7 @@ the modem, at each of the six relays' uplinks that an echo crosses.
 | 20 ms everywhere | It fails four tests of bursts and of quiet circuits' delay. |
 | Only above some speed | Not built. It would pass the crowd's test at 50 Mbit/s, and delay quiet circuits at faster relays for no gain whenever a rare pause occurs. |
 | Pacing by the kernel | Not built. UDP is paced only under the `fq` discipline, which few volunteers have. |
-| A shorter scheduler slice (`sched_setattr`) | Not tried. It needs Linux 6.12, and might remove the pauses instead of hiding them. |
+| A shorter scheduler slice (`sched_setattr`) | Added [later](#short-slices-and-a-smaller-margin). |
 | **The least that keeps the loss near 1%** | Chosen. Only time in which cells waited counts, and a relay that keeps up behaves exactly as before. |
 
 ## The gain by itself
@@ -48,3 +48,31 @@ The crowd's goodput was the same. **Both of its misses are unexplained.** Each i
 move, and those relays stood still for 0.1-0.3% of the run, so they look like [single pauses of the
 machine](pauses.md#what-is-left). But that first version added some milliseconds after any pause, which may have
 contributed. The allowance therefore now rests below zero, and needs about 100 ms of short pauses before it acts.
+
+## Short slices and a smaller margin
+
+We divided each relay's idle seconds by its state, on real processes under the judge, on six cores of a busy machine. These are points of the live relays' capacity.
+
+| cause | half of `evening`, seed 7350 | a third of `peak`, seed 7352 |
+|---|---|---|
+| the relay was offered too little | 26.5 | 6.8 |
+| the same, while its downlink was [wrongly tight](measuring-the-downlink.md#one-judge-of-a-slower-line) or throttled | 4.6 | 0 |
+| held back by its own grants | 0.9 | 0 |
+| a backlogged shaper below its rate | 1.2 | 1.0 |
+| the shaper's margin of 2% | 0.7 | 1.2 |
+| a queue that ran dry for a moment, or a low estimate | 0.2 | 0.6 |
+
+Sharing `evening`'s snapshots out again gave 3 points to senders below their share, 2 to tight downlinks, and 23 to placement. So a relay's own losses are small. But they fall on the full relays, which set every download's rate.
+
+**The margin is now 0.5%.** The allowance for catching up bounds the modem's queue whatever the margin is, and a margin only drains a queue that the next pause would have used.
+
+**A relay asks Linux for slices of 0.4 ms,** which needs no privilege and leaves its share of the processor alone. A loop that works for 0.3 or 0.6 ms in every 2 ms lost this much of its time in pauses beyond 4 ms:
+
+| busy programs beside it | the usual 2.8 ms | 1 ms | 0.4 ms | 0.1 ms |
+|---|---|---|---|---|
+| one, on one core | 0.3-3.2% | 0-0.1% | 0-0.1% | 0-0.1% |
+| three, on two cores | 0.8-3.6% | 0-0.1% | 0% | 0-0.1% |
+| two, on one core | 6-25% | 9-10% | 0.3-4.7% | 1.0-1.3% |
+
+The shortest slice interrupts an ordinary turn, so we chose the next. In one judged network, relays with the usual slice had a lag of 3.0-4.9 ms, and those with 0.1 or 0.7 ms had 1.0-2.1.
+Their shapers lost the same there, since the machine's host made most of the pauses.

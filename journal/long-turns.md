@@ -26,6 +26,21 @@ would hide 60 ms of queue in the user's modem. A deliberate long turn is therefo
 it needs no allowance: the shaper must be able to send a turn's cells in one burst, and the downlink must not be full.
 The delays that such a user measures still carry up to 20 ms of noise. No relay cut its rate in any of the runs above.
 
+## Longer still, for a reader that only receives
+
+We added up the loop's processor time by step, on a third of `peak` under the judge. A reader of 1 Mbit/s woke 50 times a second, for three cells each time, and each cell cost 110 us, against 14 in a fast download.
+Waking and cold caches were most of its cost, so fewer turns are the only large lever.
+
+Longer turns had two obstacles. The reported arrival times would carry the rest as noise, and the seeder's controller would take that for a queue. The kernel's stamps remove it: a cell is now reported at the time when a loop that never rests would have read it.
+A loop that falls behind still shows. And a sender's pacing makes up for only 20 ms, so a user who is seeding keeps the old limit. Everybody else rests for up to 80 ms after 26 s of slow, steady traffic.
+
+Old and new readers shared one judged network (10 relays, 24 readers, seed 7353, seconds 45 to 90), six of each kind:
+
+| | s/GB before | now | MB each, before | now |
+|---|---|---|---|---|
+| readers that do not seed | 240 | **130** | 6.4 | 6.7 |
+| readers that seed what they have | 313 | 275 | 6.6 | 7.0 |
+
 ## What is left
 
 Of a slow downloader's time in the second row, 47% went on arriving cells (with the lab's emulation), 15% on waking, 17% on sending,

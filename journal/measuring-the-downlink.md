@@ -7,7 +7,7 @@
 - A false verdict lasted for as long as the relay was busy. Its only way back was a burst of nine cells every five seconds, worth 2% each, so a relay that had
   capped a line of 245 Mbit/s at 22 needed ten minutes at best. [Arrival stamps](arrival-stamps.md) remove most such verdicts, but not those from a pause before the kernel.
 
-**The rule.** A relay takes its line to be symmetric. Only trains raise that capacity, and only a standing queue lowers it, after which trains test it again.
+**The rule.** A relay takes its line to be symmetric. Only trains raise that capacity, and [only a standing queue lowers it](#one-judge-of-a-slower-line), after which trains test it again.
 The line is *tight* once it has less room than 0.7 of the uplink's rate. That is from 30% of load on a symmetric line. A line of 1.7 times the uplink or more is first made tight by a queue.
 
 This replaced the proof from users' traffic, with its fading memory and its allowance for bunched reads, the 8% that was granted on trial, and the spare cells in a GRANT.
@@ -91,6 +91,18 @@ and the download began before the last. The bolder second step was added for tha
 With that step, and the new rules for a pool's size and for admission, the last four rows took 27.5, 18.4, 20.8 and 12.2 s. With lines that are tight only after an overflow, and the old start of a link,
 the first and the last of those took 27.4 and 11.7. So only twelve symmetric relays still lose more than 3%.
 
+We took that row apart later, with a public seeder on twelve seeds, and a hidden one on six:
+
+| | public, s | hidden, s |
+|---|---|---|
+| ample lines | 11.14 | 17.07 |
+| symmetric lines, tight only after an overflow | 11.52 | 18.01 |
+| as it is | 11.94 | 18.21 |
+| no extra headroom while circuits open | 11.85 | 17.99 |
+| a common rate that rises four times as fast | 11.84 | 17.90 |
+
+So being tight from the start costs 1 to 4%, and either easing wins back under 2%. Both rules hold back a crowd's first seconds, whose margin is thin, so they stay.
+
 ## What an attacker gains
 
 **The first version failed its test.** A train ran at any rate, and its cells bore their true times. A listed relay that asked every candidate for 16 cells put a busy guard first among 680 in 83% of trials,
@@ -112,6 +124,32 @@ it found 4 of 15 among ample lines, and 5 among symmetric ones. That peer is a u
 At first the room alone decided, on any line. Two senders can show only 1.9 times the uplink, so among three relays of 10/100 a crowd's start made ample lines tight. Grants exempt only circuits of about
 a cell a second, and those of two a second gained 207 to 260 ms (`tests/promises/crowding.py`, four seeds). With the limit of 1.7 they gain 9 and 10, on the two seeds that had been worst afterwards.
 The ablations above are all on symmetric lines, which this does not change. Such circuits can still wait that long on a line that really is narrow.
+
+## One judge of a slower line
+
+Trains and the vote on a standing queue could each lower the capacity, and only trains could raise it again. We traced half of `evening` on real processes (24 relays, 35 downloads, six cores, seed 7350).
+Three relays were throttled to 3 Mbit/s for a minute. The trains that tested the queue's verdict confirmed it, and their pauses grew to 81 s. So those relays stayed tight for 28, 60 and over 110 s after their lines had recovered,
+although they were receiving up to five times what they believed the line to carry.
+
+**Now trains only raise the capacity, and only a standing queue lowers it.** A verdict is void once the line has delivered a quarter more for a second. That needs no train, and so tells nobody anything.
+Each day's first trains start afresh. A relay that is no longer tight also lifts its grants, which used to linger for ten seconds.
+
+| simulated: a busy relay of 20/100 is throttled to 3/3 for 60 s | seconds until it receives its uplink's rate again, on seeds 1 to 6 |
+|---|---|
+| before | 11, 108, 29, 68, 72, 21 |
+| now | 11, 4, 4, 4, 8, 11 |
+
+What is left is the uplink's own estimate, which takes 3 to 10 s to climb.
+
+| other way to have one rule | why not (reasoned, not built) |
+|---|---|
+| Delete the vote, and measure daily | A line that slows would hold a full queue until the next day. Neighbours that ignore grants would go unnoticed. |
+| Let the vote only ask for trains | The vote's code stays, the queue stands for 3 s longer, and a line that changes often uses up its senders' allowances. |
+| Let the vote judge the trains too | It doubts evidence that is younger than a second, and a train lasts 0.12 s. The trains' own test of a queue now only ends a survey. |
+| Let traffic raise the capacity directly | A pause delivers cells in bunches, which an earlier design had to allow for. |
+
+New draws showed two old gaps, both now closed. A neighbour that ignores grants makes a queue that comes and goes, which took ten seconds or more to count as overrun on two seeds of six. Cells beyond a grant now count
+as evidence too, and six seeds of six add under 8 ms. And two lying relays of three could deepen an uplink's cut once the median took over, on 3 of 120 runs. The median now has no say while the queue falls: 0 of 150.
 
 ## A trap for large simulations
 
