@@ -159,6 +159,7 @@ If you read only a few entries, read these five:
 | [One client](one-client.md) | How does every command use the same client code, with or without a daemon? |
 | [Requests in order](requests-in-order.md) | What should happen when a second request names a download that exists already? |
 | [One way to run a request](one-way.md) | How do the commands, the daemon and Python programs share one API, and what does that cost a cold download? |
+| [One node for each home](one-node.md) | How do a home's commands share one node, and what happens when its process ends? |
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Consent](consent.md) | Which changes may a script publish, and when may a home sign unasked? |
 | [Takedowns](takedowns.md) | How does an exclusion reach every mirror in one step, and how does a reader who seeds tell it from a correction? |

@@ -72,7 +72,7 @@ ASK without its signers, and RULING without its addresses, are now malformed. On
 
 ## Not done: one process for a home's node
 
-Without a daemon, each command runs a node of its own. This outline of the alternative has not been tried.
+Without a daemon, each command runs a node of its own. This outline of the alternative was [carried out later](one-node.md).
 
 1. The first command takes a lock in the home, runs the node, and serves the daemon's API. It never detaches.
 2. Every command, that one too, sends its request through the API. The second path in `cli/work.py` then goes.

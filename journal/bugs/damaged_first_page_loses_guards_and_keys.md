@@ -11,7 +11,7 @@ and lanes have a second copy in reserved room (`runtime/guard_reserve.py`). Onio
 erased too, and a relay that loses them only waits for the next list.
 
 **Test.** `test_damage_to_the_first_page_of_a_database_costs_no_entry` in `tests/runtime/test_reserve.py`, and
-`test_guards_and_lanes_outlast_the_loss_of_the_whole_database` in `tests/runtime/test_other_commands.py`.
+`test_guards_and_lanes_outlast_the_loss_of_the_whole_database` in `tests/runtime/test_saved_guards.py`.
 
 **Cost.** Two files of 32 kB, and one more synced write whenever guards or lanes change.
 

@@ -15,7 +15,7 @@ which were used where names cannot be exchanged, left a moment without any datab
 
 **Test.** In `tests/runtime/test_reserve.py`: `test_a_damaged_databases_intact_entries_survive_restarts_on_a_full_disk`,
 `test_a_crash_during_the_repair_of_a_database_loses_no_intact_entry`, `test_nor_does_one_on_a_disk_that_cannot_exchange_names` and
-`test_a_late_repair_does_not_undo_what_another_command_has_saved`.
+`test_a_late_repair_keeps_the_intact_entries_and_the_damaged_file`.
 
 **Cost.** Nothing new is saved in the database until the disk has room for all its intact entries. No format changed.
 

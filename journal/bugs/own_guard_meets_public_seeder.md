@@ -29,7 +29,7 @@ is dead, or if failures have made the home seed through them all.
 
 **On a full disk.** Claims used to be empty files. While none could be created, the commands divided the relays by the saved sample, and for two
 seconds after the disk recovered a claim could be missed on macOS and Windows. Locks have no such state, so the division is gone. A command that
-can neither open nor make `claims.lock` is granted nothing, and waits and says why. `tests/runtime/test_other_commands.py` and
+can neither open nor make `claims.lock` is granted nothing, and waits and says why. `tests/runtime/test_saved_guards.py` and
 `tests/system/test_name_locks.py` test this. The locks belong to an open file (`F_OFD_SETLK`, `LockFileEx`), because an ordinary POSIX lock ends when its
 process closes any descriptor of that file. Their positions depend on the file's random content, because Linux lists all locks to every account.
 

@@ -11,7 +11,7 @@ six on a side.
 has changed them. A process that comes second discards its draw and adopts the saved one. The same holds for every later
 replacement.
 
-**Test.** `tests/runtime/test_other_commands.py`, with
+**Test.** `tests/runtime/test_saved_guards.py`, with
 `test_commands_agree_on_guards_in_a_home_that_has_never_saved_anything`.
 
 **Cost.** The event loop waits for one synced write whenever guards or lanes change, which is three times on a first

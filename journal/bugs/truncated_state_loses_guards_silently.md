@@ -9,7 +9,7 @@
 **Fix.** The file is made under another name, and renamed once it has its table. A file without a table is therefore
 damaged, and is set aside with the usual warning.
 
-**Test.** `test_a_state_file_that_is_cut_to_almost_nothing_is_reported` in `tests/runtime/test_other_commands.py`.
+**Test.** `test_a_state_file_that_is_cut_to_almost_nothing_is_reported` in `tests/runtime/test_saved_guards.py`.
 
 **Cost.** An empty file that an earlier release left behind in a crash causes one needless warning.
 

@@ -9,6 +9,7 @@ from lanternfish import system
 from lanternfish.client.client import Client
 from lanternfish.client.events import event_to_json
 from lanternfish.client.limits import Limits
+from lanternfish.client.shared_node import SharedNode
 from lanternfish.daemon.daemon_api import DaemonApi
 from lanternfish.library import database
 from lanternfish.library.library import Library
@@ -72,7 +73,7 @@ class SimulatedDaemon:
     def start(self) -> None:
         def make(host, now):
             network = self._network or load_network_file(library.home)
-            self.client = Client(host, network, library, Limits(), now, keep_circuits_ready_s=self._stand_by)
+            self.client = Client(host, network, library, Limits(), now, SharedNode(host, self._stand_by))
             self.client.listeners.append(lambda event, tasks: self.events.append(event_to_json(event)))
             self.api = DaemonApi(self.client, self.folder, now)
             return self.client

@@ -173,6 +173,12 @@ class Person(contextlib.ExitStack):
         }
 
 
+def transfers_of(program):
+    """The tasks of a `Lanternfish` that runs its home's node."""
+    [session] = program._node.runner.sessions
+    return session.client.transfers
+
+
 def free_addresses(count):
     # Where all of 127/8 is loopback, a random address stops parallel tests from competing for ports.
     host = (

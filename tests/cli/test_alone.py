@@ -195,20 +195,20 @@ def test_a_relay_loads_none_of_the_code_that_stores_files(newcomer):
 # Runs the command, and delivers a stop signal in the very call that reports the event named by STOP_AT.
 STOPPED_AT_AN_EVENT = """
 import os, runpy
-from lanternfish.cli.process import NodeProcess
 from lanternfish.client.client import Client
 from lanternfish.client.events import event_to_json
+from lanternfish.daemon.session import Session
 
-def heed_signals(self, on_signal, real=NodeProcess.heed_signals):
-    handlers.append(on_signal)
-    real(self, on_signal)
+def begin(self, *arguments, real=Session.__init__):
+    handlers.append(self.stop)
+    real(self, *arguments)
 
 def report_and_stop(self, event, tasks, real=Client.dispatch_event):
     real(self, event, tasks)
     if event_to_json(event)["event"] == os.environ["STOP_AT"] and handlers:
         handlers.pop()(self.host.now)
 
-handlers, NodeProcess.heed_signals, Client.dispatch_event = [], heed_signals, report_and_stop
+handlers, Session.__init__, Client.dispatch_event = [], begin, report_and_stop
 runpy.run_module("lanternfish", run_name="__main__")
 """
 

@@ -23,7 +23,7 @@ from lanternfish.client.limits import Limits
 from lanternfish.host import watchdog
 from lanternfish.library import links
 from lanternfish.manifest import PIECE_SIZE, ShareUri
-from tests.cli.conftest import salted
+from tests.cli.conftest import salted, transfers_of
 from tests.store.rig import contents, put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
@@ -89,7 +89,8 @@ def test_the_example_runs_as_written(reader):
 
 def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, monkeypatch):
     monkeypatch.setattr("lanternfish.swarm.download.viewed_pieces.MAX_VIEWED_PIECES", 8)
-    monkeypatch.setattr("lanternfish.api.remote_file.MAX_READ_AHEAD_PIECES", 3)
+    for module in "api.remote_file", "daemon.reading":
+        monkeypatch.setattr(f"lanternfish.{module}.MAX_READ_AHEAD_PIECES", 3)
     with zipfile.ZipFile(box := io.BytesIO(), "w") as writer:
         writer.writestr("tape", TAPE)
         writer.writestr("label", b"label")
@@ -152,7 +153,7 @@ def test_a_program_hears_of_delays_and_can_switch_its_download(reader, network_f
     with Lanternfish(reader.home, network_file) as node:
 
         def switch(wait):
-            [task] = node._client.transfers.values()
+            [task] = transfers_of(node).values()
             switched.append(task.request.background)
             node.prioritise(nowhere, "first")
             switched.append(task.request.background)
@@ -211,7 +212,7 @@ def test_a_download_that_another_thread_has_asked_to_seed_is_kept(archivist, rea
             node.get(link, reader.folder, seed=True)
 
         node.get(link, reader.folder, progress=seed_it_meanwhile)
-        assert [task.request.seed for task in node._client.transfers.values()] == [True]
+        assert [task.request.seed for task in transfers_of(node).values()] == [True]
 
 
 @pytest.mark.parametrize("is_other_cancelled", [False, True])
@@ -230,7 +231,7 @@ def test_a_download_outlives_another_call_for_the_same_link(
                 )
 
         assert node.get(link, reader.folder, progress=get_it_meanwhile) == reader.folder / "tapes"
-        assert reader.has("tapes") == files and not node._client.transfers
+        assert reader.has("tapes") == files and not transfers_of(node)
 
 
 def test_a_program_is_told_where_an_update_has_put_an_edited_file(archivist, reader, network_file):
@@ -246,7 +247,7 @@ def test_a_program_is_told_where_an_update_has_put_an_edited_file(archivist, rea
 def test_an_interrupted_update_says_where_it_has_put_an_edited_file(archivist, reader, network_file):
     def interrupt_once_saved(progress):
         if progress.verified_bytes == progress.total_bytes:
-            reader.wait_for(lambda: all(task.goal_reached for task in [*node._client.transfers.values()]))
+            reader.wait_for(lambda: all(task.goal_reached for task in [*transfers_of(node).values()]))
             raise InterruptedError
 
     first, second = (
@@ -309,7 +310,7 @@ def test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing(
         }
         with pytest.raises(TimeoutError, match=f"{path.name} has not answered"):
             calls[method]()
-        assert not thawed.is_set() and not node._client.transfers
+        assert not thawed.is_set() and not transfers_of(node)
         thawed.set()
 
 

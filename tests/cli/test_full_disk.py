@@ -28,13 +28,17 @@ FILES = {"song": b"la" * 1000}
 WITHOUT_ROOM_FOR_A_SOCKET = """
 import errno
 from lanternfish import cli
-from lanternfish.cli import full_disk, process
+from lanternfish.cli import full_disk
+from lanternfish.daemon import runner
 
-def fail_once(*arguments, server=process.ControlServer):
-    process.ControlServer = server
+def fail(*arguments):
     raise OSError(errno.ENOSPC, "No space left on device")
 
-process.ControlServer, full_disk.RETRY_S = fail_once, 0
+def end_attempt(self, server=runner.ControlServer, close=runner.NodeRunner.close):
+    runner.ControlServer = server
+    close(self)
+
+runner.ControlServer, runner.NodeRunner.close, full_disk.RETRY_S = fail, end_attempt, 0
 cli.main()
 """
 

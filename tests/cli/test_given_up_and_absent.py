@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lanternfish.api import Lanternfish
-from tests.cli.conftest import salted
+from tests.cli.conftest import salted, transfers_of
 from tests.store.rig import contents, put
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
@@ -45,7 +45,7 @@ def test_a_call_that_has_given_up_holds_up_no_later_one(archivist, reader, netwo
         with pytest.raises(GivenUpError):
             node.get(link, reader.folder, only=["gone"], waiting=give_up)
         assert {*contents(node.get(link, reader.folder, only=["served"]))} == {"index", "served"}
-        [task] = node._client.transfers.values()
+        [task] = transfers_of(node).values()
         assert task.seeded_links == [link]
 
 

@@ -12,7 +12,7 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime import Home
-from tests.cli.conftest import salted
+from tests.cli.conftest import salted, transfers_of
 from tests.store.rig import contents, put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
@@ -48,7 +48,7 @@ def test_a_mirror_gives_up_only_if_nothing_arrives(archivist, reader, network_fi
     with Lanternfish(reader.home, network_file, patience=1) as node:
         with pytest.raises(TimeoutError):
             node.mirror(str(CatalogueUri(bytes(32))), reader.folder / "none", public=True)
-        assert not node._client.transfers
+        assert not transfers_of(node)
     with (
         Lanternfish(archivist.home, network_file) as publisher,
         Lanternfish(reader.home, network_file, patience=20, limits=Limits(download=10_000)) as node,

@@ -453,7 +453,7 @@ class LinkedShelf(Shelf):
     def point_at(self, disk):
         self.path.parent.unlink(missing_ok=True)
         self.path.parent.symlink_to(self.root / disk)
-        self.library = Library(self.library.home, at_terminal=True)
+        self.library = Library(self.library.home, can_ask=True)
 
     def copy_to(self, disk):
         shutil.copytree(self.path, self.root / disk / "voices", dirs_exist_ok=True)
@@ -613,7 +613,7 @@ def test_an_acceptance_through_a_symbolic_link_holds_for_a_folder_that_has_been_
 @linux_only
 def test_a_second_move_brings_back_no_exclusion_that_was_lifted(tmp_path):
     shelf = Shelf(archive := tmp_path / "archive")
-    shelf.library = Library(Home(tmp_path / "home"), at_terminal=True)
+    shelf.library = Library(Home(tmp_path / "home"), can_ask=True)
     shelf.share(exclude=("notes",))
     archive.symlink_to(archive.rename(tmp_path / "first"))
     shelf.share()

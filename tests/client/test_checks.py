@@ -422,7 +422,7 @@ def test_a_new_interval_reaches_a_transfers_former_paths(owner, dropped, keep_op
 def test_a_program_that_starts_again_cannot_hide_a_truncated_file(tmp_path):
     folder, library = (
         put(tmp_path / "maps", {"sheet": b"sheet"}),
-        Library(Home(tmp_path / "home"), for_program=True),
+        Library(Home(tmp_path / "home"), can_ask=True),
     )
     for damaged in [], ["sheet"]:
         share(library, folder)

@@ -206,7 +206,7 @@ def test_a_service_keeps_its_last_edition_and_approves_nothing(owner, top):
     assert not transfer.has_pending_request and "1.wav" in transfer.unanswered
     assert len(library.database.choices.links_to_serve) == 2
     with pytest.raises(Refused, match="missing"):
-        Library(Home(owner.home), at_terminal=True).add_transfers(request)
+        Library(Home(owner.home), can_ask=True).add_transfers(request)
 
 
 def may_sign(daemon):

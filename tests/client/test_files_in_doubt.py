@@ -159,7 +159,7 @@ def test_a_command_at_a_terminal_asks_about_an_overwritten_file(tmp_path):
     offer(folder := put(tmp_path / "maps", {"sheet": b"sheet"}), home := tmp_path / "home")
     overwrite_keeping_the_date(folder / "sheet")
     with pytest.raises(Refused, match="bad copy"):
-        Library(Home(home), at_terminal=True).add_transfers(ShareRequest(str(folder)))
+        Library(Home(home), can_ask=True).add_transfers(ShareRequest(str(folder)))
 
 
 @pytest.mark.parametrize(

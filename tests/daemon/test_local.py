@@ -1,21 +1,21 @@
-"""A node in the caller's process stays offline until a request needs the network, and hides no failure."""
+"""A home's node stays offline until a request needs the network, hides no failure, and is shared."""
 
 import contextlib
 import inspect
 import socket
-from functools import partial
+from unittest.mock import patch
 
 import pytest
 
 from lanternfish.client.events import FixityCheckLogged
 from lanternfish.client.limits import Limits
 from lanternfish.daemon import commands
-from lanternfish.daemon.local import LocalNode
+from lanternfish.daemon.api import DescribeHome
+from lanternfish.daemon.local import HomeNode
 from lanternfish.directory import Network, public_key_text
-from lanternfish.library.library import Library
-from lanternfish.library.requests import CheckFixityNow, DownloadRequest
+from lanternfish.library.requests import CheckFixityNow, DownloadRequest, ShareRequest
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
+from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets, running_command_statuses
 from lanternfish.runtime.bridge import ThreadBridge
 from tests.store.rig import put
 
@@ -31,15 +31,26 @@ def directory():
 
 
 @pytest.fixture
-def node(tmp_path, directory):
-    member = f"{public_key_text(bytes(32))}@127.0.0.1:{directory.getsockname()[1]}"
-    home, network = Home(tmp_path / "home"), Network.create([member], testing=True)
-    driver = EventLoopDriver(UdpSockets(None, None), home.open_saved_state("user"))
-    node = LocalNode(driver, Library(home), Limits(), lambda: network)
-    node.api.register_stream(partial(commands.run_transfers, node.client), commands.RunTransfers)
-    node.start(partial(driver.run, node.client, embedded=True), driver.close)
-    with contextlib.closing(node):
-        yield node
+def join(tmp_path, directory, request):
+    def join(limits=Limits()):  # noqa: B008
+        member = f"{public_key_text(bytes(32))}@127.0.0.1:{directory.getsockname()[1]}"
+        node = HomeNode(Home(tmp_path / "home"), "get", limits, Network.create([member], testing=True))
+        request.addfinalizer(node.close)
+        node.send_request(DescribeHome())
+        return node
+
+    real = EventLoopDriver.run
+    with patch.object(EventLoopDriver, "run", lambda driver, node, **_: real(driver, node, embedded=True)):
+        yield join
+
+
+@pytest.fixture
+def node(join):
+    return join()
+
+
+def download(folder, **options):
+    return commands.RunTransfers([DownloadRequest(LINK, str(folder), **options)])
 
 
 def test_only_an_accepted_request_for_the_network_takes_a_node_online(tmp_path, node, directory):
@@ -47,19 +58,45 @@ def test_only_an_accepted_request_for_the_network_takes_a_node_online(tmp_path, 
     assert [type(event) for event in events] == [FixityCheckLogged]
     with pytest.raises(Refused, match="needs `seed`"):
         [*node.run_one_shot(commands.RunTransfers([DownloadRequest(LINK, str(tmp_path), public=True)]))]
-    assert not node.client.is_connected
+    assert not node.runner.node.user
     with node.opened(commands.RunTransfers([DownloadRequest(LINK, str(tmp_path))])):
         assert directory.recv(1)
 
 
 def test_an_error_in_the_event_loop_ends_every_request_and_reaches_the_caller(tmp_path, node):
     with node.opened(commands.RunTransfers([DownloadRequest(LINK, str(tmp_path))])) as events:
-        node.bridge.post(lambda now: 1 / 0)
+        node.runner.driver.call_soon_threadsafe(lambda now: 1 / 0)
         with pytest.raises(Refused) as refusal:
             list(events)
     assert refusal.value.reason == "stopped"
     with pytest.raises(ZeroDivisionError):
         node.close()
+
+
+def test_a_session_takes_its_transfers_to_the_next_node_and_leaves_none_behind(tmp_path, join):
+    owner, guest = join(), join()
+    assert owner.runner and not guest.runner
+    owner.open(download(tmp_path / "one"))
+    with guest.opened(download(tmp_path / "two")):
+        assert len(running_command_statuses(Home(tmp_path / "home"))) == 2
+        owner.close()
+        guest.send_request(DescribeHome())
+        [session] = guest.runner.sessions
+        assert [task.path for task in session.client.transfers.values()] == [str(tmp_path / "two")]
+
+
+def test_the_strictest_limits_apply_while_their_sessions_last(tmp_path, join):
+    owner, guest = join(Limits(upload=2e6, download=1e6)), join(Limits(upload=1e6, monthly=10**9))
+    owner.open(download(tmp_path / "one")), guest.open(download(tmp_path / "two"))
+    assert owner.runner.node.limits == Limits(1e6, 1e6, 10**9) and owner.runner.meter.limit == 10**9
+    guest.close()
+    assert owner.runner.node.limits == Limits(2e6, 1e6) and owner.runner.meter.limit is None
+
+
+def test_two_sessions_cannot_begin_to_seed_in_both_ways(tmp_path, join):
+    join().open(commands.RunTransfers([ShareRequest(str(put(tmp_path / "maps", {"sheet": b"sheet"})))]))
+    with pytest.raises(Refused, match="hidden shares"):
+        join().open(download(tmp_path, seed=True, public=True))
 
 
 def test_a_call_that_arrives_as_the_loop_ends_leaves_no_coroutine_to_warn_of(tmp_path):

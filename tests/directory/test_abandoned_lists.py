@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from lab.rigs.directory import consensus_of, directory_client, production_federation
-from lanternfish.directory.consensus import ABANDONED_AFTER_S, COUNTER_EXTENSION_TYPE, is_later_document
+from lanternfish.directory.consensus import ABANDONED_AFTER_S, COUNTER_EXTENSION_TYPE
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY
 from lanternfish.runtime.saved_state import SavedState
@@ -55,16 +55,20 @@ def test_a_restart_does_not_bring_back_an_abandoned_list_from_the_reserve():
 
 def test_an_old_list_with_a_future_date_cannot_displace_a_fresh_one_as_its_date_draws_near():
     # A hostile authority can get one signed by a colleague whose clock is ahead, and keep it to itself.
-    fresh, withheld = document_of(serial=HOUR, counter=100), document_of(HOUR + ABANDONED_AFTER_S + 1, 50)
-    assert not is_later_document(withheld, fresh, unix_time=HOUR + 10 * MINUTE)
-    assert is_later_document(withheld, fresh, unix_time=5 * HOUR)
+    fresh, withheld = list_of(serial=HOUR, counter=100), list_of(HOUR + ABANDONED_AFTER_S + 1, 50)
+    assert not withheld.is_newer_for_user(fresh, HOUR + 10 * MINUTE)
+    assert withheld.is_newer_for_user(fresh, 5 * HOUR)
 
 
 def document_of(serial, counter):
+    return list_of(serial, counter).encode_document()
+
+
+def list_of(serial, counter):
     consensus = consensus_of([], serial)
     extensions = NO_EXTENSIONS | {COUNTER_EXTENSION_TYPE: counter.to_bytes(8)}
     header = replace(consensus.header, extensions=extensions)
-    return replace(consensus, signed=replace(consensus.signed, header=header)).encode_document()
+    return replace(consensus, signed=replace(consensus.signed, header=header))
 
 
 @pytest.mark.parametrize("is_full", [False, True])
@@ -83,7 +87,7 @@ def test_a_saved_abandoned_list_does_not_keep_its_replacement_off_the_disk(tmp_p
             save(old)
             save(new)
     else:
-        save(new)  # By a second command, which started before the first one saved.
+        save(new)
     assert new in SavedState(path).load().values()
 
 
@@ -91,21 +95,9 @@ def save_in_turn(path, is_full, *saves):
     """Saves each document through its command's state, and returns what a restart finds on the disk."""
     with full_disk(path.parent) if is_full else nullcontext():
         for state, document in saves:
-            state.unix_time = lambda: 6 * HOUR
             state.queue_for_saving({SAVED_CONSENSUS_KEY: document})
             state.save()
     return SavedState(path).load().values()
-
-
-@pytest.mark.parametrize("is_full", [False, True])
-@pytest.mark.parametrize(("date", "is_kept"), [(5 * HOUR, True), (2**40, False)])
-def test_a_slow_command_on_the_abandoned_list_erases_no_successor_but_one_from_the_future(
-    tmp_path, is_full, date, is_kept
-):
-    path, old, new = tmp_path / "user.db", document_of(HOUR, counter=100), document_of(date, counter=50)
-    save_in_turn(path, False, (SavedState(path), document_of(1, counter=1)))
-    found = save_in_turn(path, is_full, (SavedState(path), new), (SavedState(path), old))
-    assert (new in found, old in found) == (is_kept, not is_kept)
 
 
 @pytest.mark.parametrize("is_full", [False, True])

@@ -1,6 +1,7 @@
 """Users recover from dead guards and lanes without a new list, and nobody can herd them by that."""
 
 from itertools import pairwise
+from unittest.mock import Mock
 
 import pytest
 from click.testing import CliRunner
@@ -10,12 +11,11 @@ from lab.rigs.rendezvous import machine_of
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.cli.home import home
+from lanternfish.daemon.api import Api
 from lanternfish.directory import Side
 from lanternfish.directory.client.guard_sample import GUARD_SAMPLE_SIZE, MAX_ADOPTED_SPARES
 from lanternfish.node.guard_recovery import NO_SPARE_LEFT_MESSAGE
 from lanternfish.relay.admission import CircuitRefusal
-from lanternfish.runtime import SavedState
-from lanternfish.runtime.other_commands import OtherCommandsInHome
 from tests.open_bugs import open_bug
 
 FILM = Original.make("film", [1_000_000])
@@ -157,10 +157,16 @@ def test_a_download_outlives_its_guards_and_all_their_spares():
     scene.sim.run_until(lambda: scene.reader.saved_at, 120, step=1)
 
 
-def test_the_owner_can_allow_a_running_download_one_further_draw(tmp_path):
+def test_the_owner_can_allow_a_running_download_one_further_draw(tmp_path, monkeypatch):
     scene = Scene(Side.DOWNLOAD)
     machine, asked = scene.reader.machine, set()
-    machine.host.other_commands = OtherCommandsInHome(SavedState(tmp_path / "user.db"))
+    (tmp_path / "user.db").touch()
+
+    def send(common, request):
+        """The command reaches the simulated node's API."""
+        machine.host.spawn(Api(Mock(host=machine.host)).handle(request))
+
+    monkeypatch.setattr("lanternfish.cli.home._send", send)
     scene.kill(dead := [*scene.paths.sample, *scene.paths.spare_guards(scene.sim.now)])
     scene.sim.taps.append(lambda sender, to, *_: sender is machine and asked.add(to))
     redraw = ["redraw", "download", "--home", str(tmp_path)]
@@ -170,4 +176,3 @@ def test_the_owner_can_allow_a_running_download_one_further_draw(tmp_path):
     scene.sim.taps.clear()
     assert not CliRunner().invoke(home, [*redraw, "--yes"]).exit_code
     scene.sim.run_until(lambda: scene.reader.saved_at, 300, step=1)
-    machine.host.other_commands.close()

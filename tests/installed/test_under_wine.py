@@ -170,7 +170,7 @@ STORE_PARTS = 7
     [
         *(f"tests/store --part {part} {STORE_PARTS}" for part in range(STORE_PARTS)),
         "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"
-        " tests/runtime/test_other_commands.py",
+        " tests/runtime/test_saved_guards.py tests/daemon/test_local.py",
     ],
 )
 def test_the_tests_of_disks_and_sockets_pass(user, tests):

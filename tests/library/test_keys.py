@@ -271,7 +271,7 @@ def test_a_key_from_another_copy_of_the_master_key_outranks_it_too(tmp_path, lis
     copy = Path(shutil.copy(tmp_path / "safe", put(tmp_path / "bank", {"will": b""})))
     remember_network(new, NETWORK)
     listed = consensus_of([fake_relay(0)], listed_at).encode_document()
-    new.open_saved_state("user").compare_and_save(SAVED_CONSENSUS_KEY, listed)
+    new.open_saved_state("user").save_at_once(SAVED_CONSENSUS_KEY, listed)
     rekey(new, copy, 6000)
     assert load_or_create_signer(new).generation > load_or_create_signer(robbed).generation
 

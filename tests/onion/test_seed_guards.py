@@ -1,7 +1,8 @@
-"""A home never meets a public seeder at a relay through which it seeds, in one command or in several."""
+"""A home never meets a public seeder at a relay through which it seeds, on one node or across a takeover."""
 
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -11,6 +12,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
 from lanternfish.directory.client.path_selection import NO_ROOM_FOR_GUARDS_MESSAGE
 from lanternfish.directory.client.tenure import REDRAW_AT_POOL_GROWTH_FACTOR
+from lanternfish.node.user import UserNode
 from lanternfish.onion.circuits import CircuitManager
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
@@ -22,17 +24,16 @@ from lanternfish.onion.seed_guards import (
 )
 from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.runtime import SavedState
-from lanternfish.runtime.other_commands import OtherCommandsInHome
+from lanternfish.runtime.former_guards import FormerGuards
 from lanternfish.store import DownloadDestination, SharedPath
 from tests.open_bugs import open_bug
-from tests.runtime.test_other_commands import no_new_files
-from tests.runtime.test_reserve import full_disk
+from tests.runtime.test_saved_guards import no_new_files
 
 MAPS, NOTES = Original.make("maps", [4_000_000]), Original.make("notes", [1000])
 
 
 class Scene:
-    """A public seeder, and the commands of one reader's home."""
+    """A public seeder, and the node of one reader's home, on which its commands run."""
 
     def __init__(self, folder, seed_relays: int) -> None:
         self.world = world = World(1, Weather(rtt=0.1), relays=0)
@@ -41,43 +42,64 @@ class Scene:
         self.sim, self._folder = world.sim, folder
         self.archive = world.seeder(MAPS, public=True, up=MBIT).machine
         world.settle()
-        self.commands, self.sent = [], Counter()
+        self.home, self.sent = world._user("reader", 20 * MBIT, 100 * MBIT, 0.25, MAPS), Counter()
         self.sim.taps.append(lambda sender, to, *_: self.sent.update([(sender, to)]))
         self.rendezvous_points = set()  # Wherever the public seeder has tried to join a reader.
 
-    def command(self, user):
-        """Puts a user that has not run yet into the home, as a process of its own."""
-        # The node exists already, so it learns what the others have saved when it first tries to save.
-        saved_state = SavedState(self._folder / "user.db")
-        user.machine.host.other_commands = OtherCommandsInHome(saved_state)
-        self.commands.append(user.machine)
-        return user
+    def node(self):
+        """Returns the home's node, after starting one on what earlier nodes have saved if none is running."""
 
-    def get(self, **options):
-        return self.command(self.world.downloader(MAPS, circuits=8, **options))
+        def make(host, now):
+            self.home.disk.kill()
+            state, former = SavedState(self._folder / "user.db"), FormerGuards(self._folder)
+            host._memory |= state.load()
+            host.write_through = state.save_at_once
+            host.former_guards, host.note_former_guard = former.read(), former.add
+            return UserNode(host, self.world.network, now)
+
+        return self.home.machine.node or self.home.machine.start(make)
+
+    def idle(self):
+        self.node().circuit_manager(Side.DOWNLOAD)
+        return self.home
+
+    def get(self, to=OUT, circuits=8, **options):
+        node, now = self.node(), self.sim.now
+        if node._sides:
+            node.keep_guards_only_for(sorted({Side.DOWNLOAD, *node._sides}, key=[*Side].index), now)
+        destination = DownloadDestination(MAPS.uri, to, disk=self.home.disk)
+        self.home.download = node.start_download(MAPS.uri, destination, now, circuits=circuits, **options)
+        return self.home
 
     def share(self, public: bool = False):
-        return self.command(self.world.seeder(NOTES, public=public))
+        node = self.node()
+        self.home.disk.put(SHARED / "notes", NOTES.files)
+        notes = SharedPath.open(SHARED / "notes", None, disk=self.home.disk)
+        self.home.seedings = [node.start_seeding(notes, self.sim.now, public=public)]
+        return self.home
+
+    def kill(self):
+        """Kills the node's process. Returns the rendezvous points, which the other commands know."""
+        points, self.home.seedings = self.node().seed_guards.points, []
+        self.home.machine.kill()
+        return points
 
     def end_download(self, reader, ending):
         if ending == "killed":
-            reader.machine.kill()
-            reader.machine.host.other_commands.close()
+            points = self.kill()
+            self.node().seed_guards.inherit_points(points, self.sim.now)
+            self.share()
         else:
             self.sim.run_until(lambda: reader.saved_at, 120)
 
     def next_to_both(self) -> list:
         points = [r for r in self.world.relays if r.address in self.rendezvous_points]
         assert points
-        return [r for r in points if any(self.sent[command, r.address] for command in self.commands)]
-
-    def close(self) -> None:
-        for machine in self.commands:
-            machine.host.other_commands.close()
+        return [r for r in points if self.sent[self.home.machine, r.address]]
 
 
 @pytest.fixture
-def scene_with(tmp_path, request, monkeypatch):
+def scene_with(tmp_path, monkeypatch):
     def make(seed_relays):
         def note_join(circuits, path, asked, now, **callbacks):
             if asked[0] == ServiceRequest.JOIN and circuits.links.host is scene.archive.host:
@@ -86,7 +108,6 @@ def scene_with(tmp_path, request, monkeypatch):
 
         scene, build = Scene(tmp_path, seed_relays), CircuitManager.build
         monkeypatch.setattr(CircuitManager, "build", note_join)
-        request.addfinalizer(scene.close)
         return scene
 
     return make
@@ -119,8 +140,7 @@ def test_a_download_avoids_the_reserves_of_a_share_that_began_and_was_killed_aft
     scene = scene_with(7)
     scene.archive.kill()
     scene.sim.run(1)
-    reader = scene.command(scene.world.seeder())
-    (node := reader.machine.node).keep_circuits_ready(True, scene.sim.now)
+    scene.idle().machine.node.keep_circuits_ready(True, scene.sim.now)
     scene.sim.run(5)
     sharer = scene.share()
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
@@ -128,12 +148,9 @@ def test_a_download_avoids_the_reserves_of_a_share_that_began_and_was_killed_aft
     for guard in paths.sample[:2]:
         paths.on_lane_failed(guard, scene.sim.now)
     scene.sim.run(3)
-    sharer.machine.kill()
-    sharer.machine.host.other_commands.close()
+    scene.kill()
     scene.archive.restart()
-    node.start_download(
-        MAPS.uri, DownloadDestination(MAPS.uri, OUT, disk=reader.disk), scene.sim.now, circuits=8
-    )
+    scene.get()
     scene.sim.run(25)
     assert not scene.next_to_both()
 
@@ -142,8 +159,7 @@ def end_a_share(scene):
     """Returns the `seed` relays that never heard from a share, which has just been killed."""
     sharer = scene.share()
     scene.world.settle()
-    sharer.machine.kill()
-    sharer.machine.host.other_commands.close()
+    scene.kill()
     return [one for one in scene.world.relays[:-5] if not scene.sent[sharer.machine, one.address]]
 
 
@@ -168,6 +184,7 @@ def test_a_download_never_meets_at_a_former_guard(scene_with, tmp_path, seed_rel
     end_a_share(scene)
     for file in [*tmp_path.glob("user.db*")] if is_emptied else ():
         file.unlink()
+        scene.home.machine.wipe()
     reader = scene.get()
     scene.sim.run_until(lambda: reader.saved_at, 120)
     assert not scene.next_to_both()
@@ -187,21 +204,20 @@ def end_a_share_that_used_stand_ins(scene):
     for relay in away:
         relay.restart()
     scene.sim.run_until(lambda: [guard.address for guard in paths.sample[:6]] == first, 300)
-    sharer.machine.kill()
-    sharer.machine.host.other_commands.close()
+    scene.kill()
     for pair in [pair for pair in scene.sent if pair[0] is scene.archive]:
         del scene.sent[pair]  # Its upkeep over those minutes would pass for a rendezvous.
 
 
 def test_a_program_that_was_running_meanwhile_avoids_another_commands_stand_ins(scene_with):
     scene = scene_with(12)
-    reader = scene.command(scene.world.seeder())
-    (node := reader.machine.node).keep_circuits_ready(True, scene.sim.now)
+    scene.idle().machine.node.keep_circuits_ready(True, scene.sim.now)
     scene.sim.run(5)
-    node.keep_circuits_ready(False, scene.sim.now)
+    scene.node().keep_circuits_ready(False, scene.sim.now)
     end_a_share_that_used_stand_ins(scene)
+    node = scene.idle().machine.node
     scene.sim.run_until(lambda: len(node.directory_client.current.relays) == len(scene.world.relays), 300)
-    guards, now, sharer = node.circuit_manager(Side.DOWNLOAD).seed_guards, scene.sim.now, scene.commands[-1]
+    guards, now, sharer = node.seed_guards, scene.sim.now, scene.home.machine
     used = [one for one in node.directory_client.current.relays if scene.sent[sharer, one.address]]
     stand_in = next(
         one for one in used if one.side is Side.SEED and one not in guards.paths.sampled_guards(now)
@@ -229,21 +245,16 @@ def test_a_share_can_turn_to_its_reserves_during_another_commands_download(scene
     assert paths.refresh_guards(scene.sim.now) == paths.sample[PRIMARY_GUARD_COUNT:]
 
 
-@pytest.mark.parametrize("where", ["one command", "another command", "another command with new guards"])
+@pytest.mark.parametrize("where", ["the same node", "the next node"])
 def test_a_share_that_begins_during_a_download_uses_none_of_its_rendezvous_points(scene_with, where):
     scene = scene_with(12)
-    reader = sharer = scene.get()
+    reader = scene.get()
     scene.sim.run(10)
-    if where == "one command":
-        reader.disk.put(SHARED / "notes", NOTES.files)
-        reader.machine.node.start_seeding(
-            SharedPath.open(SHARED / "notes", None, disk=reader.disk), scene.sim.now
-        )
-    else:
-        sharer = scene.share()
-    if where == "another command with new guards":
-        # Having seen the saved sample, the command replaces it. Only the claims then keep the two apart.
-        sharer.machine.host.other_commands._saved_state.load()
+    if where == "the next node":
+        points = scene.kill()
+        scene.node().seed_guards.inherit_points(points, scene.sim.now)
+        scene.get()
+    sharer = scene.share()
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
     assert not reader.saved_at
     scene.sim.run_until(lambda: reader.saved_at, 120)
@@ -303,7 +314,7 @@ def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_r
 @pytest.mark.parametrize(("seed_relays", "is_sharing"), [(1, False), (3, True)])
 def test_a_node_that_may_download_at_any_time_keeps_a_relay_for_that(scene_with, seed_relays, is_sharing):
     scene = scene_with(seed_relays)
-    mirror = scene.share() if is_sharing else scene.command(scene.world.seeder())
+    mirror = scene.share() if is_sharing else scene.idle()
     mirror.machine.node.keep_guards_only_for(list(Side), scene.sim.now)
     scene.world.settle()
     scene.sim.run(10)
@@ -318,8 +329,9 @@ def test_a_home_that_seeds_publicly_neither_waits_nor_makes_its_downloads_wait(s
     scene.sim.run(10)
     sharer = scene.share(public=True)
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
-    second = scene.get()
-    scene.sim.run_until(lambda: second.verified, 60)
+    scene.world.users.pop(reader.machine)  # It would mistake two downloads' progress for a loss.
+    second = scene.get(OUT / "second").download
+    scene.sim.run_until(lambda: second.status(scene.sim.now)["verified_bytes"], 60)
     assert not {DOWNLOAD_WAITS_MESSAGE, SEEDING_WAITS_MESSAGE} & (causes(reader) | causes(sharer))
 
 
@@ -344,7 +356,6 @@ def reserve_room_for_guards(folder):
 @pytest.mark.parametrize(("command", "success"), [("share", "sharing"), ("get", "saved")])
 def test_a_new_home_shows_itself_to_no_guard_until_it_has_room(scene_with, tmp_path, command, success):
     scene = scene_with(7)
-    OtherCommandsInHome(SavedState(tmp_path / "user.db")).close()
     with no_new_files():
         user = getattr(scene, command)()
         scene.sim.run_until(lambda: NO_ROOM_FOR_GUARDS_MESSAGE in causes(user), 30)
@@ -359,7 +370,6 @@ def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other
     scene_with, tmp_path, seed_relays, first
 ):
     scene, users = scene_with(seed_relays), {}
-    OtherCommandsInHome(SavedState(tmp_path / "user.db"))  # An earlier command made the home.
     reserve_room_for_guards(tmp_path)
     with no_new_files():
         for command in sorted(["share", "get"], key=first.__ne__):
@@ -372,21 +382,21 @@ def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other
         scene.sim.run_until(lambda: share.machine.reported("sharing"), deadline - scene.sim.now)
 
 
-@pytest.mark.parametrize(("command", "success"), [("share", "sharing"), ("get", "saved")])
-def test_a_command_that_cannot_claim_relays_waits_and_says_why(scene_with, tmp_path, command, success):
+def test_a_share_that_cannot_record_its_guards_waits_and_says_why(scene_with):
     scene = scene_with(7)
-    reserve_room_for_guards(tmp_path)
-    with no_new_files(), full_disk(tmp_path):
-        user = getattr(scene, command)()
+    (node := scene.idle().machine.node).keep_guards_only_for([], scene.sim.now)
+    scene.sim.run_until(lambda: node.seed_guards.paths.sampled_guards(scene.sim.now), 30)
+    with patch.object(node.host, "write_through", lambda *_: False):
+        node.keep_guards_only_for([Side.SEED], scene.sim.now)
+        user = scene.share()
         scene.sim.run_until(lambda: UNWRITABLE_HOME_MESSAGE in causes(user), 30)
-        is_idle = not any(scene.sent[user.machine, relay.address] for relay in scene.world.relays)
-        assert is_idle if command == "share" else not user.verified
-    scene.sim.run_until(lambda: user.machine.reported(success), 60)
+        assert not any(scene.sent[user.machine, relay.address] for relay in scene.world.relays[:7])
+    scene.sim.run_until(lambda: user.machine.reported("sharing"), 60)
 
 
 def test_a_share_does_not_wait_for_the_idle_connections_of_a_saved_download(scene_with):
     scene = scene_with(2)
-    reader = scene.command(scene.world.downloader(MAPS))
+    reader = scene.get(circuits=None)
     (node := reader.machine.node).keep_circuits_ready(True, scene.sim.now)
     scene.sim.run_until(lambda: reader.saved_at, 120)
     reader.disk.put(SHARED / "notes", NOTES.files)

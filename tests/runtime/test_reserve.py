@@ -73,44 +73,6 @@ def test_a_power_cut_while_the_disk_is_full_loses_only_the_list_being_written(tm
     assert restored_serial(path) == 20
 
 
-def test_a_slower_command_in_the_same_home_does_not_erase_a_newer_list(tmp_path):
-    path = tmp_path / "user.db"
-    quick, slow = SavedState(path), SavedState(path)
-    for state, serial in (quick, 30), (slow, 10), (slow, 20):
-        assert save_list(state, serial)
-    assert restored_serial(path) == 30
-
-
-@pytest.mark.parametrize("is_full", [False, True])
-def test_no_number_of_slower_commands_erases_a_newer_list(tmp_path, is_full):
-    path = tmp_path / "user.db"
-    save_list(SavedState(path), 1)
-    with full_disk(tmp_path) if is_full else contextlib.nullcontext():
-        for serial in 30, 29, 28, 27:
-            save_list(SavedState(path), serial)
-            assert restored_serial(path) == 30
-        save_list(SavedState(path), 31)
-        assert restored_serial(path) == 31
-
-
-def test_two_commands_that_write_the_reserve_at_once_erase_no_list_that_is_in_use(tmp_path, monkeypatch):
-    path = tmp_path / "user.db"
-    save_list(SavedState(path), 1)
-    quick, slow = SavedState(path), SavedState(path)
-    write = slow._reserve.save
-
-    def be_overtaken(value):
-        save_list(quick, 30)
-        return write(value)
-
-    monkeypatch.setattr(slow._reserve, "save", be_overtaken)
-    with full_disk(tmp_path):
-        save_list(slow, 20)
-        assert quick.holds_outdated_consensus or restored_serial(path) == 30
-        quick.save()
-        assert not quick.holds_outdated_consensus and restored_serial(path) == 30
-
-
 def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
     with contextlib.closing(SavedState(tmp_path / "relay.db")._connect()) as database:
         assert database.execute("PRAGMA synchronous").fetchone() == (3,)  # EXTRA
@@ -213,7 +175,7 @@ def test_the_doctor_does_not_blame_the_clock_for_a_list_that_the_disk_holds_back
 def test_a_disk_that_never_took_a_list_holds_none_back(tmp_path, has_database):
     state = SavedState(tmp_path / "relay.db")
     if has_database:
-        state.compare_and_save("side", b"seed")
+        state.save_at_once("side", b"seed")
     with contextlib.closing(EventLoopDriver(UdpSockets(), state)) as driver, full_disk(tmp_path):
         node = SlowDisk(driver)
         for serial in 1, 2, 3:
@@ -337,7 +299,7 @@ def room_for_pages(count):
 @pytest.mark.parametrize("pages", [1, 4])
 def test_a_damaged_databases_intact_entries_survive_restarts_on_a_full_disk(damaged, pages):
     large = {"large": bytes(20_000)}
-    SavedState(damaged).compare_and_save("large", large["large"])
+    SavedState(damaged).save_at_once("large", large["large"])
     with room_for_pages(pages):
         for _ in range(3):
             state = SavedState(damaged)
@@ -352,16 +314,14 @@ def test_a_damaged_databases_intact_entries_survive_restarts_on_a_full_disk(dama
 
 
 @pytest.mark.parametrize("can_link", [True, False])
-def test_a_late_repair_does_not_undo_what_another_command_has_saved(damaged, monkeypatch, can_link):
+def test_a_late_repair_keeps_the_intact_entries_and_the_damaged_file(damaged, monkeypatch, can_link):
     if not can_link:
         monkeypatch.setattr(os, "link", mock.Mock(side_effect=PermissionError))
-    one, other = SavedState(damaged), SavedState(damaged)
+    state = SavedState(damaged)
     with room_for_pages(1):
-        assert one.load() == other.load() == INTACT
-    assert (
-        one.compare_and_save("guards", b"one's") == other.compare_and_save("guards", b"other's") == b"one's"
-    )
-    assert SavedState(damaged).load() == INTACT | {"guards": b"one's"}
+        assert state.load() == INTACT
+    assert state.save_at_once("guards", b"new")
+    assert SavedState(damaged).load() == INTACT | {"guards": b"new"}
     assert len(list(damaged.parent.glob("*.damaged-*"))) == 1
 
 

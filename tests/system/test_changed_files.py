@@ -22,11 +22,11 @@ def test_an_overwritten_file_is_asked_about(tmp_path):
     folder, home = put(tmp_path / "maps", {"sheet": b"sheet"}), tmp_path / "home"
     os.utime(folder / "sheet", (1e9, 1e9))
     offer(folder, home)
-    Library(Home(home), at_terminal=True).add_transfers(ShareRequest(str(folder)))
+    Library(Home(home), can_ask=True).add_transfers(ShareRequest(str(folder)))
     time.sleep(0.05)  # File timestamps are coarse.
     rot(folder / "sheet")
     with pytest.raises(Refused, match="bad copy"):
-        Library(Home(home), at_terminal=True).add_transfers(ShareRequest(str(folder)))
+        Library(Home(home), can_ask=True).add_transfers(ShareRequest(str(folder)))
 
 
 def test_a_restored_home_catches_up_and_only_a_copy_elsewhere_has_its_links_held(tmp_path):

@@ -59,7 +59,7 @@ def test_doctor_reports_the_platform_even_without_a_network(tmp_path):
 def test_doctor_names_what_an_old_platform_lacks(tmp_path, monkeypatch):
     monkeypatch.setattr(sqlite3, "sqlite_version_info", (3, 7, 17))
     monkeypatch.setattr(sockets, "UDP_SEGMENT", 999)
-    monkeypatch.setattr(system, "lock_name", Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
+    monkeypatch.setattr(system, "lock_folder", Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
     monkeypatch.setattr(doctor, "make_socket_poller", lambda _: lambda _: time.sleep(0.016))
     found = findings(tmp_path)
     assert [found[check]["verdict"] for check in PLATFORM_CHECKS] == ["problem", "warning", "ok", "problem"]

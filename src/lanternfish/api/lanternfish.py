@@ -1,7 +1,7 @@
 """The blocking Python interface for sharing, downloading and opening collections."""
 
 import contextlib
-import math
+import itertools
 import os
 import sys
 import warnings
@@ -36,15 +36,11 @@ from lanternfish.client.events import (
     LinkResolved,
     MirrorUpToDate,
     Progress,
-    SeedingTakenDown,
     ShareAnnounced,
     TaskFailed,
     WaitingEvent,
 )
 from lanternfish.client.limits import Limits
-from lanternfish.client.submissions import withdraw_first
-from lanternfish.client.task import close_on_exit
-from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.daemon.api import (
     AwaitTakedown,
     ConfirmHome,
@@ -54,10 +50,18 @@ from lanternfish.daemon.api import (
     ResolveLink,
     decode_request,
 )
-from lanternfish.daemon.calls import AwaitCheck, AwaitTransfer, Calls
-from lanternfish.daemon.local import LocalNode
-from lanternfish.library.library import Library
-from lanternfish.library.own_links import load_anonymous_manifest
+from lanternfish.daemon.calls import (
+    AwaitCheck,
+    AwaitTransfer,
+    ListFollowed,
+    RequireConfirmedHome,
+    SearchFollowed,
+    TakeNotices,
+)
+from lanternfish.daemon.local import HomeNode
+from lanternfish.daemon.reading import ListFolder, View
+from lanternfish.daemon.session import PROGRAM
+from lanternfish.library.database import Database
 from lanternfish.library.requests import (
     BackUpCatalogueKey,
     CheckFixityNow,
@@ -65,6 +69,7 @@ from lanternfish.library.requests import (
     MirrorCatalogueRequest,
     PrioritiseDownload,
     PublishCatalogueRequest,
+    Request,
     ServeHeldEdition,
     ShareRequest,
     TransferRequest,
@@ -80,21 +85,16 @@ from lanternfish.library.validation import (
     refusal_after_withdrawal,
     with_exact_link,
 )
-from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest import ShareUri
 from lanternfish.manifest.citation import Citation
-from lanternfish.manifest.names import is_within
-from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
+from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.network_file import (
     load_network_file,
     network_for_user,
-    reaches_by_ipv4,
     remember_network,
     require_network,
 )
 from lanternfish.runtime.units import MAX_PARSED_DURATION_S
-
-# The most lists of files that are kept in memory. The least recently used is forgotten.
-MAX_REMEMBERED_MANIFESTS = 4
 
 ABSENT_CATALOGUE_PATIENCE_S = 30.0  # After this long, a search makes do with the catalogues that it has.
 
@@ -125,7 +125,7 @@ def _require_utf8_names() -> None:
 
 
 class Lanternfish:
-    """Runs a Lanternfish node on a background thread of this process. Its methods are thread-safe."""
+    """Uses a home's node, and runs it on a thread if no other process does. Its methods are thread-safe."""
 
     def __init__(
         self,
@@ -136,7 +136,7 @@ class Lanternfish:
         limits: Limits | None = None,
         patience: float | None = None,
     ) -> None:
-        """Starts the node. `home` and `network` default to the same paths as for the `lanternfish` command.
+        """`home` and `network` default to the same paths as for the `lanternfish` command.
 
         `invitation` is an invitation link or file, which is accepted unless the home already belongs to
         another network. With `patience`, a call raises TimeoutError after that many seconds without progress.
@@ -145,35 +145,30 @@ class Lanternfish:
         _require_utf8_names()
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
-        library = Library(Home(Path(home) if home else None), for_program=True)
-        named = load_network_file(library.home, Path(network)) if network else None
-        named = named and network_for_user(library.home, named)
+        folder = Home(Path(home) if home else None)
+        named = load_network_file(folder, Path(network)) if network else None
+        named = named and network_for_user(folder, named)
         if invitation:  # Imported here, so that programs that do not use an invitation start faster.
             from lanternfish.library.joining import join_by_invitation, open_invitation
+            from lanternfish.library.library import Library
 
-            join_by_invitation(library, open_invitation(invitation), named)
-        joined = named or require_network(load_network_file(library.home))
-        library.home.write_format_version()
-        with contextlib.suppress(OSError):  # On a full disk, the next start tries again.
-            remember_network(library.home, joined)
-        with contextlib.ExitStack() as undo:
-            udp = undo.enter_context(contextlib.closing(UdpSockets(None, None)))
-            driver = undo.enter_context(
-                contextlib.closing(EventLoopDriver(udp, library.home.open_saved_state("user")))
-            )
-            driver.host.has_ipv4 = reaches_by_ipv4(joined)
-            self._node = node = LocalNode(driver, library, limits or Limits(), lambda: joined)
-            self._client, self._bridge = node.client, node.bridge
-            Calls(node.api, node.client)
-            node.client.go_online()  # The first call then finds the list of relays already there.
-            resources = undo.pop_all()
-        self._patience = patience
-        self._timeout_s = math.inf if patience is None else patience
+            join_by_invitation(Library(folder), open_invitation(invitation), named)
+        joined = named or require_network(load_network_file(folder))
+        self._database = Database(folder)
+        self._patience = None if patience is None else min(max(patience, 0), MAX_PARSED_DURATION_S)
+        self._timeout_s = MAX_PARSED_DURATION_S if self._patience is None else self._patience
         self._sought: set[str] = set()  # The absent catalogues for which a search has waited already.
-        self._manifests: dict[str, Manifest] = {}  # By link.
-        self._untold = deque[str]()
-        self._client.listeners.append(self._note_takedown)
-        node.start(partial(driver.run, node.client, embedded=True), resources.close)
+        self._views = itertools.count()
+        self._node = HomeNode(
+            folder, PROGRAM, limits or Limits(), joined, can_ask=True, patience=self._timeout_s
+        )
+        try:
+            self._ask(TakeNotices())  # A home that cannot be used is refused here.
+        except BaseException:
+            self.close()
+            raise
+        with contextlib.suppress(OSError):  # On a full disk, the next start tries again.
+            remember_network(folder, joined)
 
     def __enter__(self) -> Self:
         return self
@@ -182,7 +177,7 @@ class Lanternfish:
         self.close()
 
     def close(self) -> None:
-        """Stops the node and all seeding. An unfinished download resumes when it is next requested."""
+        """Ends this program's calls and seeding. An unfinished download resumes when it is next requested."""
         self._node.close()
 
     def share(self, path: StrPath, **terms: Unpack[SharingTerms]) -> str:
@@ -243,18 +238,13 @@ class Lanternfish:
         self, link: str, place: Literal["first", "last"] | None = None, *, background: bool | None = None
     ) -> None:
         """Reorders a download that another thread is running, or moves it into or out of the background."""
-        exact = self._resolve(link).link
-        transfers = self._client.choices.transfers.items()
-        ids = (
-            id
-            for id, one in transfers
-            if isinstance(one.request, DownloadRequest) and one.request.link == exact
-        )
-        if not (found := [*ids]):
-            raise Refused(
-                "That link is not being downloaded. Call `get` first, in another thread.", "no_such_transfer"
-            )
-        self._node.send_request(PrioritiseDownload(found[-1], place, background))
+        try:
+            self._ask(PrioritiseDownload(self._resolve(link).link, place, background))
+        except Refused as refusal:
+            if refusal.reason != "no_such_transfer":
+                raise
+            message = "That link is not being downloaded. Call `get` first, in another thread."
+            raise Refused(message, refusal.reason) from None
 
     def open(self, link: str, path: str | None = None) -> RemoteFile:
         """Opens one file of a collection by its path, without downloading the whole collection.
@@ -262,24 +252,15 @@ class Lanternfish:
         Only the parts that are read are fetched, with some read-ahead.
         """
         found = self._resolve(link)
-        link, path = found.link, "/".join(filter(None, [found.path, path])) or None
-        file = RemoteFile(self._bridge, self._client, link, self._manifests.get(link), path, self._timeout_s)
-        self._remember(file.manifest)
-        return file
+        view = View(str(next(self._views)), found.link, self._timeout_s)
+        with _as_python_errors():
+            finish = partial(self._node.finish, self._node.open(view))
+        return RemoteFile(self._ask, view, "/".join(filter(None, [found.path, path])) or None, finish)
 
     def files(self, link: str) -> list[FileInfo]:
         """Lists the files of a collection, or of the folder that the link names, without fetching them."""
         found = self._resolve(link)
-        manifest = (
-            self._manifests.get(found.link)
-            or load_anonymous_manifest(self._client.library.database, found.link)
-            or self._bridge.run(self._fetch_manifest(found.link))
-        )
-        self._remember(manifest)
-        every = (FileInfo("/".join(file.path), file.size) for file in manifest.files)
-        if files := [one for one in every if not found.path or is_within(one.path, found.path)]:
-            return files
-        raise FileNotFoundError(f"{manifest.name} has no file {found.path!r}")
+        return [*map(FileInfo._make, self._ask(ListFolder(found.link, found.path, self._timeout_s)))]
 
     def subscribe(self, link: str) -> None:
         """Follows a catalogue, and fetches its newest edition."""
@@ -287,14 +268,13 @@ class Lanternfish:
 
     def update(self) -> None:
         """Fetches the newest edition of every followed catalogue, including an invitation's."""
-        self._update([*self._client.library.database.read_snapshot().catalogues], only_followed=True)
+        self._update([*self._database.read_snapshot().catalogues], only_followed=True)
 
     def search(self, words: str = "", **filters: str | int | None) -> list[CollectionInfo]:
         """Searches the followed catalogues on this machine, best match first.
 
         The filters are `creator`, `subject`, `language`, `rights` and `decade`. None sets no filter.
         """
-        from lanternfish.api.searching import search_catalogues
 
         def awaited() -> list[str]:
             return [link for link, one in database.read_snapshot().catalogues.items() if one.awaited]
@@ -311,7 +291,7 @@ class Lanternfish:
                 elif max_patience_s is None:
                     raise
 
-        database = self._client.library.database
+        database = self._database
         unsought = [link for link in awaited() if link not in self._sought]
         if unsought and len(database.choices.catalogues) > 1:
             self._sought.update(unsought)
@@ -319,17 +299,18 @@ class Lanternfish:
         if not has_any():
             fetch(awaited(), None)
         stated = {name: str(value) for name, value in filters.items() if value is not None}
-        return search_catalogues(database, words or "", stated)
+        found = self._ask(SearchFollowed(words or "", stated))
+        for *_, about, _ in found:  # It is a list if it has come from another process.
+            about |= {name: tuple(value) for name, value in about.items() if isinstance(value, list)}
+        return [*map(CollectionInfo._make, found)]
 
     def catalogues(self) -> list[CatalogueInfo]:
         """Lists the followed catalogues that have been found."""
-        from lanternfish.api.searching import list_catalogues
-
-        return list_catalogues(self._client.library.database)
+        return [*map(CatalogueInfo._make, self._ask(ListFollowed()))]
 
     def unsubscribe(self, link: str) -> None:
         """Forgets a catalogue, and which of its editions have been seen."""
-        self._node.send_request(UnsubscribeFromCatalogue(link))
+        self._ask(UnsubscribeFromCatalogue(link))
 
     def mirror(
         self,
@@ -353,7 +334,7 @@ class Lanternfish:
 
     def serve_edition(self, link: str, edition: int) -> None:
         """Lets mirrors serve the edition that the home has, although a newer one may have withdrawn files."""
-        self._node.send_request(checked(ServeHeldEdition(link, edition)))
+        self._ask(checked(ServeHeldEdition(link, edition)))
 
     def verify(
         self,
@@ -380,9 +361,9 @@ class Lanternfish:
             "accept": bool(accept),
             "log": None if log is None else absolute(log),
             "moved": moves(moved),
-        } | ({} if self._patience is None else {"patience": min(self._patience, MAX_PARSED_DURATION_S)})
+        } | ({} if self._patience is None else {"patience": self._patience})
         entries, request = [], AwaitCheck(decode_request(CheckFixityNow, fields), self._patience)
-        with _as_python_errors(), self._node.opened(request) as events:
+        with _as_python_errors(), self._node.opened(request, on_wait=waiting) as events:
             for event in events:
                 if isinstance(event, FixityCheckLogged):
                     entries.append(event.entry)
@@ -420,7 +401,7 @@ class Lanternfish:
             published = self._perform(request)
         except Refused as refusal:
             is_restricting = takes_something_back(request) and refusal.reason != "stopped"
-            if is_restricting and (found := self._node.send_request(AwaitTakedown(self._timeout_s))):
+            if is_restricting and (found := self._ask(AwaitTakedown(self._timeout_s))):
                 warnings.warn(found["message"], stacklevel=2)
             raise
         assert isinstance(published, EditionPublished)
@@ -429,67 +410,57 @@ class Lanternfish:
     def preview_edition(self, *paths: StrPath, **terms: Unpack[EditionTerms]) -> dict[str, Any]:
         """Returns how the edition that `publish` would sign differs from the last. It changes nothing."""
         fields = edition_fields(paths, terms) | description_fields(terms)
-        return dict(self._node.send_request(PreviewEdition(keep=self._has_published(), **fields)))
+        return dict(self._ask(PreviewEdition(keep=self._has_published(), **fields)))
 
     def export(self) -> str:
         """Returns the home's last edition as CSV, with how much of each collection has been served."""
-        return str(self._node.send_request(ExportDescriptions()))
+        return str(self._ask(ExportDescriptions()))
 
     def back_up_key(self, folder: StrPath) -> Path:
         """Copies the catalogue's secret key into a folder, and returns the copy's path."""
-        return Path(self._node.send_request(BackUpCatalogueKey(absolute(folder)))["backup"])
+        return Path(self._ask(BackUpCatalogueKey(absolute(folder)))["backup"])
 
     def _has_published(self) -> bool:
-        return self._client.library.database.read_snapshot().published_edition is not None
+        return self._database.read_snapshot().published_edition is not None
 
-    def _withdraw(self, request: PublishCatalogueRequest) -> list[str]:
-        return self._bridge.run(withdraw_first(self._client, [request]))
+    def _withdraw(self, request: ShareRequest | PublishCatalogueRequest) -> list[str]:
+        """Commits a request's exclusions directly, which needs no node."""
+        from lanternfish.library.first_withdrawal import withdraw_before_reading
+
+        return withdraw_before_reading(self._database, [request]) if takes_something_back(request) else []
 
     def _update(
         self, links: list[str], *, only_followed: bool = False, max_patience_s: float | None = None
     ) -> None:
         if links:
             self._require_confirmed_home()
-            patience = min((s for s in (self._timeout_s, max_patience_s) if s is not None), default=None)
-            deque(self._node.run_one_shot(UpdateCatalogues(links, patience, only_followed)), 0)
-            with contextlib.suppress(IndexError):  # Says why downloads are no longer seeded.
-                while True:
-                    warnings.warn(self._untold.popleft(), stacklevel=3)
+            patience = min(self._timeout_s, max_patience_s or self._timeout_s)
+            with _as_python_errors():
+                deque(self._node.run_one_shot(UpdateCatalogues(links, patience, only_followed)), 0)
+            for notice in self._ask(TakeNotices()):
+                warnings.warn(notice, stacklevel=3)
 
-    def _note_takedown(self, event: Event, _: object) -> None:
-        if isinstance(event, SeedingTakenDown):
-            self._untold.append(f"{event.link}: {event.message}")
+    def _ask(self, request: Request) -> Any:
+        with _as_python_errors():
+            return self._node.send_request(request)
 
     def _resolve(self, link: str) -> LinkResolved:
         self._require_confirmed_home()
-        found = LinkResolved(**self._node.send_request(ResolveLink(link, self._timeout_s)))
+        found = LinkResolved(**self._ask(ResolveLink(link, self._timeout_s)))
         if notice := describe_replacement(found.newer_link) if found.newer_link else found.notice:
             warnings.warn(notice, stacklevel=3)
         return found
 
-    async def _fetch_manifest(self, link: str) -> Manifest:
-        with close_on_exit(self._client.host, OnDemandPieceFetcher(self._client, link)) as viewer:
-            return await viewer.while_data_arrives(lambda: viewer.fetch_manifest(self._timeout_s))
-
-    def _remember(self, manifest: Manifest) -> None:
-        others = [item for item in self._manifests.items() if item[1].uri != manifest.uri]
-        # The table is replaced, and never changed, because any thread may be reading it.
-        self._manifests = dict([*others, (str(manifest.uri), manifest)][-MAX_REMEMBERED_MANIFESTS:])
-
     def describe_home(self) -> HomeSummary:
         """Returns what the home holds, and whether it is a copy that has yet to be confirmed."""
-        return HomeSummary.from_json(self._node.send_request(DescribeHome()))
+        return HomeSummary.from_json(self._ask(DescribeHome()))
 
     def confirm_home(self, *, up_to_date: bool = False) -> HomeSummary:
         """Lets a copied or restored home go on. Until then, it contacts nobody, and refuses to work."""
-        return HomeSummary.from_json(self._node.send_request(ConfirmHome(bool(up_to_date))))
+        return HomeSummary.from_json(self._ask(ConfirmHome(bool(up_to_date))))
 
     def _require_confirmed_home(self) -> None:
-        if self._client.library.database.is_unconfirmed and not self.describe_home().confirmed:
-            raise Refused(
-                "This home has been copied or restored. Look at `describe_home()`, and call `confirm_home()`"
-                " or run `lanternfish home confirm`."
-            )
+        self._ask(RequireConfirmedHome())
 
     def _perform(
         self,
@@ -498,14 +469,16 @@ class Lanternfish:
         waiting: Callable[[WaitingEvent], object] | None = None,
     ) -> Event:
         """Runs a transfer, blocks until it has done what was asked, and returns the event that says so."""
-        self._require_confirmed_home()
         notices: list[str] = []
         told: Event | None = None
         mirrored = request.link if isinstance(request, MirrorCatalogueRequest) else None
         try:
+            self._require_confirmed_home()
             with (
                 _as_python_errors(),
-                self._node.opened(AwaitTransfer(request, self._patience), on_notice=notices.append) as events,
+                self._node.opened(
+                    AwaitTransfer(request, self._patience), on_notice=notices.append, on_wait=waiting
+                ) as events,
             ):
                 for event in events:
                     if isinstance(event, Progress | WaitingEvent) and event != told:
@@ -515,6 +488,10 @@ class Lanternfish:
                     elif isinstance(event, TaskFailed) and mirrored and event.link != mirrored:
                         warnings.warn(f"{event.message} (to be tried again)", stacklevel=3)
             return event
+        except TimeoutError:
+            if isinstance(request, ShareRequest | PublishCatalogueRequest) and self._node.is_silent:
+                self._withdraw(request)
+            raise
         finally:
             for notice in notices:
                 warnings.warn(notice, stacklevel=3)

@@ -2,21 +2,16 @@
 
 import io
 import threading
-from functools import partial
-from typing import TYPE_CHECKING
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
 
-from lanternfish.client.client import Client
-from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
-from lanternfish.manifest import PIECE_SIZE, Manifest
-from lanternfish.runtime.bridge import ThreadBridge
-from lanternfish.runtime.errors import Refused
+import msgspec
+
+from lanternfish.daemon.reading import MAX_READ_AHEAD_PIECES, DescribeFile, ReadFile, View
+from lanternfish.library.requests import Request
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
-
-# The most pieces to read ahead. Read-ahead starts at zero and doubles while reads are sequential, so a few
-# scattered reads cost little.
-MAX_READ_AHEAD_PIECES = 64
 
 
 class RemoteFile(io.RawIOBase):
@@ -26,34 +21,20 @@ class RemoteFile(io.RawIOBase):
     """
 
     def __init__(
-        self,
-        bridge: ThreadBridge,
-        client: Client,
-        link: str,
-        manifest: Manifest | None,
-        path: str | None,
-        timeout_s: float,
+        self, ask: Callable[[Request], Any], view: View, path: str | None, finish: Callable[[], object]
     ) -> None:
-        async def begin() -> OnDemandPieceFetcher:
-            return OnDemandPieceFetcher(client, link, manifest)
-
-        self._bridge = bridge
-        self._timeout_s = timeout_s
+        self._ask, self._view, self._finish = ask, view.name, finish
+        self.size: int
         self._position = 0
         self._lock = threading.RLock()  # Threads take turns, so that each call returns one run of the file.
         # The most recently fetched piece, and its offset in the file.
         self._content, self._content_at = memoryview(b""), 0
         self._read_ahead = 0
-        self._viewer = bridge.run(begin())
         try:
-            attempt = partial(self._viewer.fetch_manifest, timeout_s)
-            self.manifest = bridge.run(self._viewer.while_data_arrives(attempt))
-            self._file = _find(self.manifest, path)
+            self._file, self.name, self.size = ask(DescribeFile(view.name, path))
         except BaseException:
             self.close()
             raise
-        self.name = "/".join(self.manifest.files[self._file].path)
-        self.size = self.manifest.files[self._file].size
 
     def readable(self) -> bool:
         return True
@@ -97,10 +78,8 @@ class RemoteFile(io.RawIOBase):
         return at - start
 
     def close(self) -> None:
-        if not self.closed and hasattr(self, "_viewer"):
-            # Do not wait for the result: the garbage collector may close a file from any thread, including
-            # the event loop's own.
-            self._bridge.post(self._viewer.close)
+        if not self.closed:
+            self._finish()
         super().close()
 
     def _require_open(self) -> None:
@@ -110,21 +89,5 @@ class RemoteFile(io.RawIOBase):
     def _load(self, at: int, stop: int) -> None:
         is_sequential = self._content and at == self._content_at + len(self._content)
         self._read_ahead = min(MAX_READ_AHEAD_PIECES, 2 * self._read_ahead or 1) if is_sequential else 0
-        first = at // PIECE_SIZE
-        count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE_SIZE - first, self._read_ahead)) + 1
-        pieces = self.manifest.pieces_of_file(self._file)[first : first + count]
-        attempt = partial(self._viewer.fetch_piece, pieces, self._timeout_s)
-        parcel = self._bridge.run(self._viewer.while_data_arrives(attempt))
-        for span, content in self.manifest.unpack_parcel(pieces[0], parcel):
-            if span.file == self._file:
-                self._content, self._content_at = content, span.offset
-
-
-def _find(manifest: Manifest, path: str | None) -> int:
-    if path is None:
-        if len(manifest.files) > 1:
-            raise Refused(f"{manifest.name} has {len(manifest.files):,} files. Name one of them.")
-        return 0
-    if (index := manifest.find_file(path)) is not None:
-        return index
-    raise FileNotFoundError(f"{manifest.name} has no file {path!r}")
+        offset, content = self._ask(ReadFile(self._view, self._file, at, stop, self._read_ahead))
+        self._content, self._content_at = memoryview(msgspec.convert(content, bytes)), offset

@@ -34,7 +34,7 @@ def perform_with_consent(
         if not (is_attended(common) and refusal.code):
             raise
         with errors_as_refusals():
-            review = Library(common.home, at_terminal=True).review_files_to_share(*requests)
+            review = Library(common.home, can_ask=True).review_files_to_share(*requests)
         # The answer to possible damage is usually a repair, so that question is never one key away.
         if not ((question := review.question) and question.lines):
             raise

@@ -1,7 +1,10 @@
 """The `daemon` command, and the commands that list and control the daemon's transfers."""
 
+import contextlib
 import logging
-from collections.abc import Callable
+import math
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -23,12 +26,18 @@ from lanternfish.cli.process import NodeProcess
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event, no_op_callback
 from lanternfish.runtime import Home, Refused, call_api_method
-from lanternfish.runtime.control_socket import daemon_socket_path
+from lanternfish.runtime.control_socket import (
+    NODE_IS_SILENT_CAUSE,
+    NODE_SILENT_AFTER_S,
+    daemon_socket_path,
+    node_socket_path,
+)
 from lanternfish.runtime.units import format_duration, format_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
     from lanternfish.client.limits import Limits
+    from lanternfish.client.shared_node import Points
     from lanternfish.daemon.server import ApiServer
 
 log = logging.getLogger(__name__)
@@ -36,6 +45,8 @@ log = logging.getLogger(__name__)
 # Seconds for which the daemon keeps circuits ready after a download, since users often start another. After
 # that, an idle daemon keeps no circuits.
 KEEP_CIRCUITS_READY_S = 60
+LOCK_PATIENCE_S = 0.5  # Commands take the daemon's lock for a moment, to see whether it is free.
+RETRY_S = 0.02
 
 page_port_option = configurable_option(
     "--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port."
@@ -80,36 +91,50 @@ def run_daemon(
     """Runs the home's daemon. `serve` starts any web server, and returns the fields of the `ready` event."""
     import platformdirs
 
+    from lanternfish.client.client import Client
     from lanternfish.client.events import event_to_json
     from lanternfish.daemon.daemon_api import DaemonApi
-    from lanternfish.daemon.runner import ClientRunner
+    from lanternfish.daemon.runner import NodeRunner
     from lanternfish.daemon.server import ApiServer
     from lanternfish.library.library import Library
 
-    def stop(now: float) -> None:
-        client.stop(now)
-        process.schedule_shutdown(now)
-
     system.return_large_buffers_at_once()
-    with NodeProcess(common, "daemon") as process:
-        process.enter_context(common.home.lock_role("daemon"))
-        driver, network = process.driver, common.network_if_configured
-        library = Library(common.home, for_daemon=True)
-        runner = ClientRunner(driver, library, network, limits, keep_circuits_ready_s=KEEP_CIRCUITS_READY_S)
+    network, show = common.network_if_configured, print_event_json if common.json else _log
+    with _taking_node(common.home, show) as points, NodeProcess(common, "daemon") as process:
+        driver, library = process.driver, Library(common.home, for_daemon=True)
+        runner = NodeRunner(common.home, driver, KEEP_CIRCUITS_READY_S)
         process.callback(runner.close)
-        runner.count_traffic(always=True)
-        client = runner.client
+        runner.node.inherit(points, driver.now())
+        runner.add(client := Client(driver.host, network, library, limits, driver.now(), runner.node))
+        runner.count_traffic()
+        runner.listen()
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
         api = DaemonApi(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
         server = ApiServer(api, driver, common.home, client, page_port)
         process.enter_context(server.maintain_bookmark_file())
         process.host.report("ready", **serve(server, client))
         process.show = no_op_callback
-        show = print_event_json if common.json else _log
         client.listeners.append(
             lambda event, _: show_if_there_is_room(show, event_to_json(event), driver.now())
         )
-        process.run(client, on_signal=stop, answer=server.handle_call)
+        process.run(client, on_signal=runner.stop, answer=server.handle_call)
+
+
+@contextlib.contextmanager
+def _taking_node(home: Home, show: Callable[[Event, float], object]) -> Iterator["Points"]:
+    """Locks the home, after having any command give up its node. Yields that node's rendezvous points."""
+    with home.lock_role("daemon", LOCK_PATIENCE_S), contextlib.ExitStack() as locked:
+        points, tell_at = dict[str, list[str]](), time.monotonic() + NODE_SILENT_AFTER_S
+        while not (unlock := home.lock_for_node()):
+            with contextlib.suppress(OSError, Refused):
+                points |= call_api_method(node_socket_path(home), "stop", timeout=NODE_SILENT_AFTER_S / 2)
+            if time.monotonic() > tell_at:
+                wait = {"event": "waiting", "stage": "node", "cause": NODE_IS_SILENT_CAUSE, "retry_s": None}
+                show_if_there_is_room(show, wait, 0)
+                tell_at = math.inf
+            time.sleep(RETRY_S)
+        locked.callback(unlock)
+        yield points
 
 
 def _log(event: Event, now: float) -> None:

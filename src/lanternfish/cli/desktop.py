@@ -23,7 +23,7 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.work import ensure_daemon_uses_same_network
 from lanternfish.daemon.remote import NO_DAEMON_ERRORS, DaemonClient
-from lanternfish.runtime import Home, Refused, call_api_method
+from lanternfish.runtime import Refused, call_api_method
 from lanternfish.runtime.control_socket import daemon_socket_path, is_daemon_listening
 
 # The file in the home that receives the daemon's error output. Each start overwrites it.
@@ -125,7 +125,7 @@ def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str
     while remote.get_network_file_text() is None:
         # Our daemon may have exited because another `open` started one first, as after a double click on a
         # link. In that case, keep waiting for the other daemon.
-        if daemon.poll() is not None and not _daemon_holds_lock(common.home):
+        if daemon.poll() is not None and not common.home.is_role_locked("daemon"):
             last = log.read_text("utf-8", "replace").strip().rpartition("\n")[2]
             raise Refused(
                 last.removeprefix("lanternfish: ")
@@ -147,14 +147,6 @@ def _wait_while(is_running: Callable[[], bool]) -> None:
         time.sleep(POLL_INTERVAL_S)
 
 
-def _daemon_holds_lock(home: Home) -> bool:
-    if not (home.path / "run" / "daemon.lock").exists():  # There may be no room to create it.
-        return False
-    with contextlib.suppress(Refused), home.lock_role("daemon"):
-        return False
-    return True
-
-
 @click.command()
 @common
 def stop(common: CommonOptions) -> None:
@@ -166,13 +158,13 @@ def stop(common: CommonOptions) -> None:
             os.kill(pid, signal.SIGTERM)
         _wait_while(lambda: find_waiting_daemon(home) == pid)
     # A daemon that is starting, or whose socket has been replaced, has its lock before it listens.
-    _wait_while(lambda: not is_daemon_listening(home) and _daemon_holds_lock(home))
+    _wait_while(lambda: not is_daemon_listening(home) and home.is_role_locked("daemon"))
     if DaemonClient(home).get_network_file_text() is not None:
         running = True
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
             call_api_method(daemon_socket_path(home), "stop")
     if running:
-        _wait_while(lambda: _daemon_holds_lock(home))
+        _wait_while(lambda: home.is_role_locked("daemon"))
     print_json({"stopped": running}) if common.json else print_result(
         "Stopped." if running else "It was not running."
     )

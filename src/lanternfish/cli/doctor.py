@@ -28,7 +28,6 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
 from lanternfish.link.encrypted.probe import PathMtuProbe
 from lanternfish.runtime import Home, Refused, UdpSockets, describe_os_error
-from lanternfish.runtime.network_file import remember_network
 from lanternfish.runtime.units import format_duration, format_size
 from lanternfish.system.sockets import can_segment_udp, make_socket_poller, monotonic
 from lanternfish.wire import Address, sizes
@@ -109,8 +108,7 @@ def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[Diagn
         if not common.json:
             print_notice("Joining the network...")
         DaemonClient(common.home).pass_on_proxy()
-        with _outside_an_operators_home(common) as options:
-            yield from _join(options, patience)
+        yield from _join(common, patience)
         yield from _check_daemon(common.home)
 
 
@@ -128,20 +126,6 @@ def _is_unconfirmed(home: Home) -> bool:
     if (database := Database(home)).path.exists():
         database.read_snapshot()
     return database.is_unconfirmed
-
-
-@contextlib.contextmanager
-def _outside_an_operators_home(common: CommonOptions) -> Iterator[CommonOptions]:
-    """Keeps a user's records out of a relay's or directory's home, whose network file they would freeze."""
-    home = common.home
-    if home.has_had_a_user() or not any(
-        (home.path / f"{role}.key").exists() for role in ("relay", "directory")
-    ):
-        yield common
-        return
-    with tempfile.TemporaryDirectory() as scratch:
-        remember_network(visitor := Home(Path(scratch)), common.require_network())
-        yield CommonOptions(visitor, None, common.json)
 
 
 def _nearest_existing(path: Path) -> Path:
@@ -220,15 +204,17 @@ def check_build() -> DiagnosticResult:
 
 def check_locks(home: Path) -> DiagnosticResult:
     try:
-        with tempfile.TemporaryFile(dir=_nearest_existing(home)) as probe:
-            system.lock_name(probe, b"doctor")
+        with tempfile.TemporaryDirectory(dir=_nearest_existing(home)) as probe:
+            system.lock_file(Path(probe, "lock"))()
+            system.lock_folder(Path(probe))()
     except OSError as error:
-        found = f"do not work in {home} ({error.strerror}), so hidden sharing and some downloads would wait"
+        found = f"do not work in {home} ({error.strerror}), so nothing can run there"
         return DiagnosticResult("locks", "problem", found, "Name a home on a local disk, with --home.")
     return DiagnosticResult("locks", "ok", "work in the home")
 
 
 def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
+    from lanternfish.library.home_kind import kind_of_home
     from lanternfish.node.user import UserNode, side_last_used
 
     answered: set[Address] = set()
@@ -260,6 +246,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         user = UserNode(process.host, process.require_network, began)
         user.directory_client.rounds.on_answer.append(lambda address, now: answered.add(address))
         if side := side_last_used(process.host):
+            user.seed_guards.is_hidden = kind_of_home(common.home) != "public"
             user.keep_circuits_ready(True, began, side)
         user.receive = receive
         # Start probing the directory authorities halfway through the wait. By then the directory client has
@@ -316,10 +303,10 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
     yield check_relay_counts(relays)
     if circuits:
         yield DiagnosticResult("circuits", "ok", "built one through three relays")
-    elif not side:
+    elif not (side and user.circuit_manager(side).paths.sample):
         advice = "A relay must not see both readers and sharers. Run this again after a download or a share."
         yield DiagnosticResult(
-            "circuits", "warning", "not tested, as this home has used no relay yet", advice
+            "circuits", "warning", "not tested, as this home has used no relay lately", advice
         )
     else:
         advice = (

@@ -43,7 +43,7 @@ def keygen(common: CommonOptions) -> None:
     is_new = not (common.home.path / "directory.key").exists()
     word = public_key_text(common.home.load_or_create_secret("directory"))
     if is_new:
-        common.home.open_saved_state("directory").compare_and_save(SAVED_SINCE_KEYGEN_KEY, b"\1")
+        common.home.open_saved_state("directory").save_at_once(SAVED_SINCE_KEYGEN_KEY, b"\1")
     if common.json:
         print_json({"key": word})
     else:

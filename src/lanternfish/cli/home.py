@@ -2,16 +2,18 @@
 
 import sys
 import time
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from lanternfish.cli.options import CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
-from lanternfish.cli.work import own_node
-from lanternfish.daemon.remote import DaemonClient
+from lanternfish.cli.work import connect_on_any_network
 from lanternfish.runtime import Refused
 from lanternfish.runtime.units import format_size
+
+if TYPE_CHECKING:
+    from lanternfish.library.requests import Request
 
 _VERBS = {"get": "Downloads to", "share": "Shares", "publish": "Publishes", "mirror": "Mirrors to"}
 _STOPS = {"paused": "It is paused.", "held": "It is not served until you share or publish it again."}
@@ -59,32 +61,29 @@ def redraw(common: CommonOptions, side: str, yes: bool) -> None:
 
     Somebody who blocks your relays on purpose wants you to do this, because each new one may be theirs.
     """
+    from lanternfish.daemon.api import ForgetSpares
     from lanternfish.directory import Side
-    from lanternfish.directory.client.path_selection import keys_of_spares
 
     if not common.home.has_had_a_user():
         raise Refused(f"There is no home at {common.home.path}. Name it with --home.")
     question = "Each new entry relay sees your address, and may be an attacker's. Go on?"
     if not (yes or (sys.stdin.isatty() and click.confirm(question, err=True))):
         raise Refused("Nothing has been changed. Confirm at a terminal, or add --yes.")
-    saved = common.home.open_saved_state("user")
-    for key in sorted(saved.load().keys() & keys_of_spares(Side(side))):
-        if saved.compare_and_save(key, b"") != b"":
-            raise Refused(f"{common.home.path} could not be changed. Free some space there, and try again.")
+    _send(common, ForgetSpares(Side(side)))
     print_notice("New spares will be tried within four minutes, if all your entry relays are still dead.")
 
 
 def _ask(common: CommonOptions, *, confirm: bool, up_to_date: bool = False) -> dict[str, Any]:
     from lanternfish.daemon.api import ConfirmHome, DescribeHome
 
-    request = ConfirmHome(up_to_date) if confirm else DescribeHome()
-    # Whatever network is named, its owner must be able to look at a home.
-    if (daemon := DaemonClient(common.home)).get_network_file_text() is not None:
-        return dict(daemon.send_request(request) if confirm else daemon.call("home"))
+    return dict(_send(common, ConfirmHome(up_to_date) if confirm else DescribeHome()))
+
+
+def _send(common: CommonOptions, request: "Request") -> Any:
     if not common.home.path.is_dir():
         raise Refused(f"There is no home at {common.home.path}. Name it with --home.")
-    with own_node(common, "home", needs_network=False) as node:
-        return dict(node.send_request(request))
+    with connect_on_any_network(common, "home") as node:
+        return node.send_request(request)
 
 
 def _present(summary: dict[str, Any]) -> None:

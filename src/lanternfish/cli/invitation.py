@@ -16,7 +16,7 @@ from lanternfish.cli.options import (
     read_link_argument,
 )
 from lanternfish.cli.output import print_json, print_notice
-from lanternfish.daemon.remote import DaemonClient
+from lanternfish.cli.work import connect_on_any_network
 from lanternfish.runtime import Refused
 from lanternfish.runtime.network_file import is_network_of_home, load_network_file
 
@@ -72,12 +72,15 @@ def join(
         raise Refused("Nothing was joined. To join without being asked, add --yes.")
     # A file that the user has named is trusted before the invitation's.
     accepted = Invitation.create(invitation.name, named, invitation.catalogues) if named else invitation
-    daemon = DaemonClient(common.home)
-    if leave_network or daemon.get_network_file_text() is None:
-        with common.home.lock_role("daemon") if leave_network else contextlib.nullcontext():
-            joining.join_by_invitation(Library(common.home), accepted, leave=leave_network)
+    if leave_network:
+        if not (unlock := common.home.lock_for_node()):
+            raise Refused(f"A daemon or a command is already running in {common.home.path}. Stop it first.")
+        with contextlib.ExitStack() as locked:
+            locked.callback(unlock)
+            joining.join_by_invitation(Library(common.home), accepted, leave=True)
     else:
-        daemon.send_request(JoinByInvitation(str(accepted)))
+        with connect_on_any_network(common, "join") as node:
+            node.send_request(JoinByInvitation(str(accepted)))
     if common.json:
         print_json({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
     else:

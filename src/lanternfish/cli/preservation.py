@@ -25,7 +25,7 @@ from lanternfish.cli.output import (
     print_result,
 )
 from lanternfish.cli.process import error_for_early_stop
-from lanternfish.cli.work import connect_to_running_daemon, own_node
+from lanternfish.cli.work import connect_to_running_daemon, session
 from lanternfish.daemon.remote import DaemonClient, DaemonSilentError
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
@@ -35,7 +35,7 @@ from lanternfish.runtime.units import format_duration
 if TYPE_CHECKING:
     from lanternfish.archive.fixity_log import FixityLog
     from lanternfish.client.limits import Limits
-    from lanternfish.daemon.local import LocalNode
+    from lanternfish.daemon.local import HomeNode
     from lanternfish.library.requests import FixityCheckOptions, Moves
 
 MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
@@ -247,12 +247,12 @@ class _FixityCheckRunner:
     def count_unsound(self, paths: Sequence[str]) -> int:
         """Checks some paths, repairing them if allowed, and returns how many are not intact afterwards.
 
-        Without a daemon, the command's own node turns to the network only for a repair.
+        Without a daemon, the command's session turns to the network only for a repair.
         """
         if self.daemon:
             return self._count_unsound(self.daemon, paths)
         try:
-            with own_node(self._common, "verify", self._limits, needs_network=False) as node:
+            with session(self._common, "verify", self._limits, needs_network=False) as node:
                 return self._count_unsound(node, paths)
         except Refused as refusal:
             if refusal.reason != "stopped":
@@ -264,7 +264,7 @@ class _FixityCheckRunner:
             # The driver has exempted every object from collection, including its own node.
             gc.unfreeze()
 
-    def _count_unsound(self, node: "DaemonClient | LocalNode", paths: Sequence[str]) -> int:
+    def _count_unsound(self, node: "DaemonClient | HomeNode", paths: Sequence[str]) -> int:
         """A repair may wait long for a seeder, so the other paths are checked meanwhile."""
         unsound, put_off = 0, deque[Iterator[None]]()
         for left, path in zip(reversed(range(len(paths))), paths, strict=True):
@@ -278,7 +278,7 @@ class _FixityCheckRunner:
                 unsound += not self._passed
         return unsound
 
-    def _check(self, node: "DaemonClient | LocalNode", path: str) -> Iterator[None]:
+    def _check(self, node: "DaemonClient | HomeNode", path: str) -> Iterator[None]:
         """Checks and repairs one path, and yields whenever it is about to wait for the repair."""
         self._passed, self._plan = False, None
         for _ in self._inspect(node, path):
@@ -288,7 +288,7 @@ class _FixityCheckRunner:
         if self._plan and self._options.repair and not (self._options.accept or self._common.json):
             self._print_lines(_plan_lines(self._plan, path, self._options.only, self._common.home.path))
 
-    def _inspect(self, node: "DaemonClient | LocalNode", path: str) -> Iterator[None]:
+    def _inspect(self, node: "DaemonClient | HomeNode", path: str) -> Iterator[None]:
         from msgspec.structs import asdict
 
         from lanternfish.client.events import event_to_json

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import os
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import click
@@ -21,6 +21,7 @@ from lanternfish.runtime.control_socket import RequestHandler
 from lanternfish.runtime.driver import SHUTDOWN_DELAY_S
 from lanternfish.runtime.errors import Interrupted
 from lanternfish.runtime.network_file import reaches_by_ipv4, remember_network, require_network
+from lanternfish.runtime.saved_state import UnchangingState
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -43,11 +44,23 @@ def error_for_early_stop(message: str) -> Refused:
     return Interrupted(message) if is_ctrl_c else Refused(message)
 
 
-class NodeProcess(contextlib.ExitStack):
-    """The socket, event loop and control socket of a command that runs a node.
+@contextlib.contextmanager
+def heeding_signals(stop: Callable[[], object]) -> Iterator[None]:
+    def handle(number: int, _: object) -> None:
+        note_signal(number)
+        stop()
 
-    Construction performs every check that can fail, before the node sends any packet. If the node
-    `may_stay_offline`, those that concern the network are left to `go_online`.
+    with contextlib.ExitStack() as handlers:
+        for number in system.STOP_SIGNALS:
+            handlers.callback(signal.signal, number, signal.signal(number, handle))
+        yield
+
+
+class NodeProcess(contextlib.ExitStack):
+    """The socket, event loop and control socket of a daemon, a relay, a directory or the doctor.
+
+    Construction performs every check that can fail, before the node sends any packet. The doctor
+    runs beside the home's own node, so it saves nothing and uses no new guard.
     """
 
     def __init__(
@@ -57,29 +70,26 @@ class NodeProcess(contextlib.ExitStack):
         role: str = "user",
         listen: Address | None = None,
         listen6: Address | None = None,
-        *,
-        may_stay_offline: bool = False,
     ) -> None:
         super().__init__()
         self._common = common
         self._command = command
-        self._network: Network | None = None
-        if not may_stay_offline:
-            self._network = common.network_if_configured if role == "user" else common.named_network
-            if command != "daemon":  # A daemon may start without a network, and join one by invitation.
-                require_network(self._network)
+        self._network = common.network_if_configured if role == "user" else common.named_network
+        if command != "daemon":  # A daemon may start without a network, and join one by invitation.
+            require_network(self._network)
         with contextlib.ExitStack() as undo:
             # A user's output is the command's result, whereas a relay's or a directory's is only a log.
             if role != "user":
                 undo.enter_context(logging_in_background())
             udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
-            common.home.ensure_folder("" if may_stay_offline else "run")
+            common.home.ensure_folder("run")
             if role != "user":
                 undo.enter_context(common.home.lock_role(role))
-            self.driver = EventLoopDriver(
-                udp, common.home.open_saved_state(role), may_stay_offline=may_stay_offline
-            )
+            is_onlooker = command == "doctor"
+            state = UnchangingState(common.home.path / "user.db") if is_onlooker else None
+            self.driver = EventLoopDriver(udp, state or common.home.open_saved_state(role))
+            self.driver.host.is_onlooker = is_onlooker
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
@@ -102,34 +112,19 @@ class NodeProcess(contextlib.ExitStack):
         on_signal: Callable[[float], object] | None = None,
         answer: RequestHandler | None = None,
     ) -> None:
-        """Runs the node until `schedule_shutdown` is called. See `heed_signals` and `_listen`."""
-        self.heed_signals(on_signal)
+        """Runs the node until `schedule_shutdown` is called. See `_listen`.
+
+        The first SIGINT or SIGTERM calls `on_signal`, and a second one stops the event loop at once.
+        """
+        self._on_signal = on_signal
+        self.enter_context(heeding_signals(lambda: self.driver.call_soon_threadsafe(self._interrupt)))
         self._listen(node, answer)
         note_that_node_has_started()
         self.driver.run(node)
 
-    def heed_signals(self, on_signal: Callable[[float], object] | None) -> None:
-        """The first SIGINT or SIGTERM calls `on_signal`, and a second one stops the event loop at once."""
-
-        def handle_signal(number: int, _: object) -> None:
-            note_signal(number)
-            self.driver.call_soon_threadsafe(self._interrupt)
-
-        self._on_signal = on_signal
-        for number in system.STOP_SIGNALS:
-            self.callback(signal.signal, number, signal.signal(number, handle_signal))
-
     def _interrupt(self, now: float) -> None:
         first, self.signalled = not self.signalled, True
         (self._on_signal if first and self._on_signal else self.driver.stop)(now)
-
-    def go_online(self, node: Node) -> Network:
-        """Prepares a node that might have stayed offline to use the network, which it returns."""
-        self._network = network = self._common.require_network()
-        self.host.has_ipv4 = reaches_by_ipv4(network)
-        self.driver.go_online()
-        self._listen(node, None)
-        return network
 
     def _listen(self, node: Node, answer: RequestHandler | None) -> None:
         """Opens the control socket. `answer` gets all methods but `status` and `stop`, outside the loop."""
@@ -173,13 +168,5 @@ class NodeProcess(contextlib.ExitStack):
             self.callback(PrometheusExporter(port, lambda: ask(lambda now: self.status(node(), now))).close)
 
     def status(self, node: Node, now: float) -> dict[str, Any]:
-        return node.status(now) | {
-            "command": self._command,
-            "pid": os.getpid(),
-            "uptime_s": round(now - self._started, 1),
-            "load": round(self.host.load, 3),
-            "pauses": self.driver.pauses.status(now),
-            "datagrams": {"sent": self.driver.udp.sent, "received": self.driver.udp.received},
-            "tcp": self.driver.streams and self.driver.streams.status(),
-            "drops": dict(self.host.drops),
-        }
+        own = {"command": self._command, "pid": os.getpid(), "uptime_s": round(now - self._started, 1)}
+        return node.status(now) | own | self.driver.status(now)

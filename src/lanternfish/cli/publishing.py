@@ -30,6 +30,7 @@ from lanternfish.cli.output import (
     replace_control_characters,
 )
 from lanternfish.cli.work import (
+    connect_on_any_network,
     is_attended,
     withdrawing_first,
 )
@@ -279,12 +280,10 @@ def _show_changes(preview: dict[str, Any]) -> None:
 @common
 def export(common: CommonOptions) -> None:
     """Print your catalogue as CSV: its descriptions and links, and how much of each has been served."""
-    from lanternfish.library.database import Database
-    from lanternfish.library.spreadsheets import export_descriptions
-    from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
+    from lanternfish.daemon.api import ExportDescriptions
 
-    usage = UsageTotals(common.home.open_saved_state("user").read_value(SAVED_USAGE_KEY))
-    text = export_descriptions(Database(common.home), usage)
+    with connect_on_any_network(common, "catalogue") as node:
+        text = node.send_request(ExportDescriptions())
     print_json({"csv": text}) if common.json else click.echo(text.encode(), nl=False)
 
 
@@ -293,12 +292,10 @@ def export(common: CommonOptions) -> None:
 @common
 def backup(common: CommonOptions, folder: str) -> None:
     """Copy the catalogue's secret key into FOLDER, ideally on a disk that you can lock away."""
-    from lanternfish.library.keys import back_up_master_key
-    from lanternfish.library.library import Library
     from lanternfish.library.requests import BackUpCatalogueKey
 
-    key = back_up_master_key(Library(common.home).database, BackUpCatalogueKey(os.path.abspath(folder)))
-    assert key
+    with connect_on_any_network(common, "catalogue") as node:
+        key = node.send_request(BackUpCatalogueKey(os.path.abspath(folder)))
     if common.json:
         print_json(key)
     else:

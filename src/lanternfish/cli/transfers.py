@@ -26,9 +26,9 @@ from lanternfish.cli.work import (
     EventHandler,
     connect_to_running_daemon,
     is_attended,
-    own_node,
     perform_transfers,
     run_one_shot_request,
+    session,
     show_events,
     withdrawing_first,
 )
@@ -272,9 +272,7 @@ def ping(common: CommonOptions, link: "Citation", interval: float) -> None:
         print_event(event, now)
 
     uri, _ = _resolve(common, link, Limits())
-    # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
-    # distort the measurement.
-    with own_node(common, "ping") as node:
+    with session(common, "ping") as node:
         show_events(node.run_one_shot(Ping(str(uri), interval)), show)
     if not has_answered:
         raise error_for_early_stop("Stopped before any seeder answered.")

@@ -1,4 +1,4 @@
-"""Sends a command's requests to the API: the daemon's if one is running, or else its own node's."""
+"""Sends a command's requests to the API: the daemon's if one is running, or else that of a session."""
 
 import contextlib
 import itertools
@@ -7,7 +7,6 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -16,19 +15,18 @@ from click.core import ParameterSource
 
 from lanternfish.cli import full_disk
 from lanternfish.cli.options import CommonOptions
-from lanternfish.cli.output import print_notice
-from lanternfish.cli.process import NodeProcess, error_for_early_stop, note_signal
+from lanternfish.cli.output import EventPrinter, print_event_json, print_notice
+from lanternfish.cli.process import error_for_early_stop, heeding_signals, note_signal
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.directory import Network
 from lanternfish.host import Event as Report
-from lanternfish.host import no_op_callback
 from lanternfish.runtime import Refused
 from lanternfish.system.sockets import monotonic
 
 if TYPE_CHECKING:
     from lanternfish.client.events import Event
     from lanternfish.client.limits import Limits
-    from lanternfish.daemon.local import LocalNode
+    from lanternfish.daemon.local import HomeNode
     from lanternfish.library.library import Library
     from lanternfish.library.requests import (
         OneShotRequest,
@@ -39,9 +37,6 @@ if TYPE_CHECKING:
 
 EventHandler = Callable[[Report, float], object]
 
-# These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
-# start-up.
-COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping")
 STOPPED_MESSAGE = "Stopped before the end. Run the same command again to resume."
 
 
@@ -65,43 +60,50 @@ def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = Tr
 @contextlib.contextmanager
 def connect(
     common: CommonOptions, command: str, limits: "Limits | None" = None, *, needs_network: bool = True
-) -> "Iterator[DaemonClient | LocalNode]":
+) -> "Iterator[DaemonClient | HomeNode]":
     """Yields whoever answers this command's requests."""
     if daemon := connect_to_running_daemon(common, needs_network=needs_network):
         yield daemon
     else:
-        with own_node(common, command, limits, needs_network=needs_network) as node:
+        with session(common, command, limits, needs_network=needs_network) as node:
             yield node
+
+
+def connect_on_any_network(
+    common: CommonOptions, command: str
+) -> "contextlib.AbstractContextManager[DaemonClient | HomeNode]":
+    """Like `connect`, for a request that concerns only the home, whatever network is named."""
+    if (daemon := DaemonClient(common.home)).get_network_file_text() is not None:
+        return contextlib.nullcontext(daemon)
+    return session(common, command, needs_network=False)
 
 
 @contextlib.contextmanager
-def own_node(
+def session(
     common: CommonOptions, command: str, limits: "Limits | None" = None, *, needs_network: bool = True
-) -> "Iterator[LocalNode]":
-    """Runs a node in this process, until the context exits or a signal stops it."""
+) -> "Iterator[HomeNode]":
+    """Has the home's node work for this command, until the context exits or a signal stops it."""
+    from lanternfish.client.events import event_to_json
     from lanternfish.client.limits import Limits
-    from lanternfish.daemon import commands
-    from lanternfish.daemon.local import LocalNode
-    from lanternfish.library.library import Library
+    from lanternfish.daemon.local import HomeNode
 
-    if needs_network:
-        common.require_network()
-    library = Library(common.home, at_terminal=is_attended(common))
-    with NodeProcess(common, command, may_stay_offline=True) as process:
-        process.show = no_op_callback
-        node: LocalNode = LocalNode(
-            process.driver,
-            library,
-            limits or Limits(),
-            lambda: process.go_online(node.client),
-            is_metered=command not in COMMANDS_WITHOUT_TRAFFIC_METER,
-        )
-        node.api.register_stream(partial(commands.run_transfers, node.client), commands.RunTransfers)
-        node.api.register_stream(partial(commands.ping, node.client), commands.Ping)
-        process.heed_signals(node.stop)
-        node.start(partial(process.driver.run, node.client))
-        with contextlib.closing(node):
-            yield node
+    try:
+        network: Network | Refused = common.require_network()
+    except Refused as refusal:
+        if needs_network:
+            raise
+        network = refusal
+    show = print_event_json if common.json else EventPrinter()
+    node = HomeNode(
+        common.home,
+        command,
+        limits or Limits(),
+        network,
+        can_ask=is_attended(common),
+        on_wait=lambda wait: full_disk.show_if_there_is_room(show, event_to_json(wait), monotonic()),
+    )
+    with heeding_signals(node.stop), contextlib.closing(node):
+        yield node
 
 
 def is_attended(common: CommonOptions) -> bool:
@@ -175,7 +177,7 @@ def perform_transfers(
 ) -> None:
     """Runs transfers. Raises Refused at the first failure, or on a signal before all have succeeded.
 
-    If there is no daemon to continue seeding, this process seeds until it is stopped.
+    If there is no daemon to continue seeding, this command seeds until it is stopped.
     """
     output = full_disk.PatientOutput(show)
     # Scripts have been promised the status 1 for a `get` that is interrupted.
@@ -222,12 +224,12 @@ def _run_until_stopped(
 ) -> bool:
     from lanternfish.daemon.commands import RunTransfers
 
-    def events(node: "LocalNode") -> "Iterator[Event]":
+    def events(node: "HomeNode") -> "Iterator[Event]":
         with node.opened(RunTransfers(requests), on_idle=output.flush_if_there_is_room) as opened:
             full_disk.note_that_node_has_started()
             yield from opened
 
-    with own_node(common, command, limits) as node:
+    with session(common, command, limits) as node:
         return show_events(events(node), output)
 
 
@@ -291,7 +293,7 @@ def show_events(events: "Iterable[Event]", show: EventHandler) -> bool:
     def terminate(number: int, _: object) -> None:
         raise KeyboardInterrupt(number)
 
-    # A command's own node has taken the signals, and ends the request itself.
+    # A command's session has taken the signals, and ends the request itself.
     if not callable(before := signal.getsignal(signal.SIGTERM)):
         signal.signal(signal.SIGTERM, terminate)
     try:

@@ -17,14 +17,13 @@ from operator import attrgetter
 from typing import Any, TypeVar
 
 from lanternfish.client.agenda import Agenda
-from lanternfish.client.catalogue_finder import find_catalogue
 from lanternfish.client.download_order import DownloadOrder
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.limits import Limits
 from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.seeds import SeedManager
-from lanternfish.client.sides import SideChooser
+from lanternfish.client.shared_node import Needs, SharedNode
 from lanternfish.client.silent_disks import report_silent_disks
 from lanternfish.client.submissions import store_change, store_requests
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
@@ -42,8 +41,6 @@ from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_t
 from lanternfish.library.roles import SeedingRole
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
-from lanternfish.swarm.download import ViewedPieces
-from lanternfish.wire import Address
 
 ResultT = TypeVar("ResultT")
 
@@ -83,14 +80,12 @@ class Client:
         library: Library,
         limits: Limits,
         now: float,
-        *,
-        keep_circuits_ready_s: float = 0,
+        node: SharedNode | None = None,
     ) -> None:
         """Creates a client, and starts the transfers that the library has stored.
 
-        Spare circuits are kept open for `keep_circuits_ready_s` after a download, for use by the next one. If
-        `network` is None, every transfer waits until `connect_to_network` is called. Each field of `limits`
-        that is not None overrides the stored setting.
+        Without a `node`, it has one to itself. If `network` is None, every transfer waits until
+        `connect_to_network` is called. Each field of `limits` that is not None overrides the stored setting.
         """
         self.host = host
         self.library = library
@@ -98,9 +93,10 @@ class Client:
         self.network: Network | None = None
         # If set, it is called once a request needs the network, and calls `connect_to_network` or raises.
         self.connect_on_demand: Callable[[], object] | None = None
-        self.viewed_pieces = ViewedPieces()
+        self.node = node or SharedNode(host)
+        self.node.join(self)
+        self.viewed_pieces, self.receive = self.node.viewed_pieces, self.node.receive
         self._user: UserNode | None = None
-        self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         # The stored choices as they were when the tasks and seeds were last reconciled.
         self.choices = LibrarySnapshot()
         self.is_unconfirmed = False  # Likewise, whether the home is a copy, and so must contact nobody.
@@ -119,7 +115,6 @@ class Client:
         self.fixity_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
         self.repair_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
         self.repairing: list[str] = []  # The link of each repair that is under way.
-        self._sides = SideChooser(keep_circuits_ready_s)
         self._closed = False
         self.reason_to_suspend: WaitingEvent | None = None
         self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
@@ -136,9 +131,12 @@ class Client:
         self._unread_until = now + LEDGER_READING_PATIENCE_S
         for task in self._unread:
             task.read_progress_from_ledger()
-        host.spawn(self._watch_other_commands())
-        host.spawn(report_silent_disks(self))
-        host.spawn(self.newer_editions.run())
+        watchers = (
+            self._watch_other_commands(),
+            report_silent_disks(self, self.node.clients),
+            self.newer_editions.run(),
+        )
+        self._watchers = [*map(host.spawn, watchers)]
 
     def connect_to_network(self, network: Network, now: float) -> None:
         """Connects the client to a network, as soon as its home is confirmed. Call this only once."""
@@ -154,11 +152,15 @@ class Client:
 
     def _start_node_if_allowed(self, now: float) -> None:
         if self.network and not (self._user or self.is_unconfirmed):
-            self._user = UserNode(self.host, self.network, now, self.viewed_pieces)
-            self._user.find_catalogue = partial(find_catalogue, self.host, self.library.database)
-            self._user.set_rate_limits(self.limits.upload, self.limits.download)
-            self._user.keep_guards_only_for([], now)
-            self.receive = self._user.receive
+            self._user = self.node.start(self.network, now)
+            self.node.declare(self, Needs(self.limits), now)
+
+    def use_proxy(self, variables: dict[str, str]) -> None:
+        """Adds the proxy that a command's environment names to those that are tried where UDP is blocked."""
+        if self.node.user:
+            self.node.user.tcp_fallback.use_proxy_settings(variables)
+        else:
+            self.host.streams.add_proxy_settings(variables)
 
     @property
     def is_connected(self) -> bool:
@@ -171,14 +173,6 @@ class Client:
                 f"This request needs a network, but {(self._suspension or WAITING_FOR_NETWORK).cause}."
             )
         return self._user
-
-    def _receive_once_connected(self, datagram: bytes, source: Address, now: float) -> None:
-        """Passes a datagram to the node, or discards it if there is no network yet.
-
-        An event loop that started before `connect_to_network` was called keeps using this method.
-        """
-        if self._user:
-            self._user.receive(datagram, source, now)
 
     # Requests from the user.
 
@@ -290,9 +284,9 @@ class Client:
     async def lock_seeding_roles(
         self, *roles: SeedingRole, tentatively: bool = False, task: Task | None = None
     ) -> contextlib.ExitStack:
-        """Locks roles, such as hidden seeding, in the home folder until the returned context exits.
+        """Claims roles, such as hidden seeding, until the returned context exits.
 
-        Use it as `with await client.lock_seeding_roles(...):`. See `SeedingRoleLocks.acquire`.
+        Use it as `with await client.lock_seeding_roles(...):`. See `SeedingRoles.acquire`.
         """
         stack = contextlib.ExitStack()
         if roles:
@@ -334,8 +328,8 @@ class Client:
             near = (task for subject in subjects for task in self._table.by_subject.get(subject, ()))
             tasks = [task for task in near if task.is_subject_of_event(event, link)]
             # A report about a seeded link is not dispatched unless a task claims it. The task that owns the
-            # link has been woken, and reports the change itself.
-            if not self.seeds.notify_link_watchers(link) or tasks:
+            # link has been woken, and reports the change itself. Any other may be another client's.
+            if not (self.seeds.notify_link_watchers(link) or self.node.clients[1:]) or tasks:
                 self.dispatch_event(event, tasks)
         else:
             self.dispatch_event(event, [])
@@ -353,7 +347,7 @@ class Client:
         return task.latest_events() + ([wait] if (wait := self.wait_reason(task, now)) else [])
 
     def status(self, now: float) -> dict[str, Any]:
-        return self._user.status(now) if self._user else {"role": "user"}
+        return self.node.status(now)
 
     # Reconciliation of the running tasks with the stored choices.
 
@@ -365,7 +359,7 @@ class Client:
         self.reason_to_suspend = reason
         self._waits.suspended_at = now
         if reason:
-            self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
+            self.host.report("waiting", **reason.summary_fields())
         self._timer.set_no_later_than(now)
 
     @property
@@ -426,10 +420,11 @@ class Client:
             else:
                 self.agenda.leave_line(one)
         if self._user:
-            tasks, suspended = (*transfers, *self.one_shot_tasks.values()), bool(self._suspension)
-            self._sides.choose(
-                self._user, tasks, self.choices, now, downloading=fetching_count > 0, suspended=suspended
-            )
+            tasks = *transfers, *self.one_shot_tasks.values()
+            fetches = any(task.is_running and task.needs_download_guards for task in tasks)
+            seeds = frozenset(filter(None, self.choices.active_visibilities))
+            needs = Needs(self.limits, seeds, fetches, fetching_count > 0, bool(self._suspension))
+            self.node.declare(self, needs, now)
         self.news.notify()
 
     def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
@@ -437,11 +432,13 @@ class Client:
 
     def stop(self, now: float) -> None:
         self._closed = True
-        if self._user:
-            self._user.keep_circuits_ready(False, now)
+        self._timer.close()
         self.seeds.reconcile_seeds({}, now)
         for task in *self.transfers.values(), *self.one_shot_tasks.values():
             task.stop(now)
+        for watcher in self._watchers:
+            watcher.cancel(now)
+        self.node.withdraw(self, now)
 
     def _sync_tasks_with_choices(self, now: float) -> None:
         """Loads the latest stored choices, and adds, updates or removes tasks to give each transfer one."""
@@ -469,16 +466,11 @@ class Client:
 
     def _apply_limits(self) -> None:
         given, stored = self.override_limits, self.choices.current_settings
-        before, self.limits = (
-            self.limits,
-            Limits(
-                given.upload or stored.upload_limit,
-                given.download or stored.download_limit,
-                given.monthly or stored.monthly_limit,
-            ),
+        self.limits = Limits(
+            given.upload or stored.upload_limit,
+            given.download or stored.download_limit,
+            given.monthly or stored.monthly_limit,
         )
-        if self._user and self.limits != before:
-            self._user.set_rate_limits(self.limits.upload, self.limits.download)
 
     def _periodic_reconcile(self, now: float) -> None:
         if now >= self._swept_at + SWEEP_INTERVAL_S:
@@ -501,7 +493,7 @@ class Client:
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
 
     async def _watch_other_commands(self) -> None:
-        while not self._closed:
+        while True:
             await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
             if self.is_unconfirmed or self.has_visitors or self.choices.has_seeding_transfer:
                 # If the library cannot be read, the choices that were last read stay in force.

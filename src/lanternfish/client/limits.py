@@ -1,6 +1,7 @@
 """The limits on a user's traffic."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import astuple, dataclass
 
 
 @dataclass(frozen=True, slots=True)
@@ -10,3 +11,11 @@ class Limits:
     upload: float | None = None  # Bytes a second, as is `download`.
     download: float | None = None
     monthly: int | None = None  # Bytes a month, counting uploads and downloads together.
+
+    @staticmethod
+    def strictest(several: "Sequence[Limits]") -> "Limits":
+        if len(several) == 1:
+            return several[0]
+        return Limits(
+            *(min(filter(None, each), default=None) for each in zip(*map(astuple, several), strict=True))
+        )

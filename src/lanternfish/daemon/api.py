@@ -20,6 +20,8 @@ from lanternfish.client.one_shot_requests import coroutine_for_request
 from lanternfish.client.submissions import store_moves
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.daemon.followers import EventStream, OneShotStream
+from lanternfish.directory import Side
+from lanternfish.directory.client.path_selection import keys_of_spares
 from lanternfish.library import requests
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import Request, Seconds
@@ -68,6 +70,12 @@ class AwaitTakedown(Request, tag="takedown", frozen=True):
     patience: Seconds = 0
 
 
+class ForgetSpares(Request, tag="redraw", frozen=True):
+    """An API request to draw new spare guards for a side, should all its guards be dead."""
+
+    side: Side
+
+
 class Api:
     """Dispatches requests to their handlers. It uses no real clock or socket, so it can be simulated."""
 
@@ -87,6 +95,8 @@ class Api:
         self.register_handler(self._resolve, ResolveLink)
         self.register_handler(self._unsubscribe, requests.UnsubscribeFromCatalogue)
         self.register_handler(self._serve_held_edition, requests.ServeHeldEdition)
+        self.register_handler(self._join, requests.JoinByInvitation)
+        self.register_handler(self._forget_spares, ForgetSpares)
         self.register_handler(self._describe_home, DescribeHome)
         self.register_handler(self._confirm_home, ConfirmHome)
         self.register_handler(self._preview_edition, PreviewEdition)
@@ -115,6 +125,12 @@ class Api:
             raise Refused(f"There is no method {method[:40]!r}. The methods are {', '.join(self._methods)}.")
         decode = partial(decode_request, self._methods[method][0], params)
         return await self.handle(await self._host.await_blocking_job("decoding", decode))
+
+    def decode(self, request: dict[str, Any]) -> Request:
+        """Returns a request of either kind from its JSON, which names the method too."""
+        kind, _ = self._methods.get(request["method"]) or self._streams[request["method"]]
+        decoded: Request = decode_request(kind, request)
+        return decoded
 
     async def handle(self, request: Request) -> Any:
         """Returns a request's result, or raises Refused."""
@@ -176,6 +192,20 @@ class Api:
         table = SubscriptionTable(self._client.library.database)
         await self._client.run_library_transaction(partial(table.serve_held_edition, uri, request.edition))
 
+    async def _join(self, request: requests.JoinByInvitation) -> None:
+        from lanternfish.library import joining
+
+        client, invitation = self._client, joining.parse_invitation(request.text)
+        await client.run_library_transaction(
+            partial(joining.join_by_invitation, client.library, invitation, client.network)
+        )
+
+    async def _forget_spares(self, request: ForgetSpares) -> None:
+        for key in filter(self._host.load_saved_value, keys_of_spares(request.side)):
+            if not self._host.save_at_once(key, b"", or_later=False):
+                home = self._client.library.home.path
+                raise Refused(f"{home} could not be changed. Free some space there, and try again.")
+
     async def _describe_home(self, _: DescribeHome) -> dict[str, Any]:
         from lanternfish.library.restores import describe_home
 
@@ -198,6 +228,7 @@ class Api:
     async def _await_takedown(self, query: AwaitTakedown) -> dict[str, Any] | None:
         from lanternfish.client.tasks.publish import wait_for_takedown
 
+        await self._client.run_library_transaction(self._client.library.reload_from_database)
         return await wait_for_takedown(self._client, query.patience)
 
     async def _export(self, _: ExportDescriptions) -> str:
@@ -229,7 +260,11 @@ class Api:
     async def _check_now(self, request: requests.CheckFixityNow) -> EventStream:
         await store_moves(self._client, request.moved)
         path, options = absolute_path(request.path), with_absolute_log_path(request.to_fixity_options)
-        return OneShotStream(self._client, self._start_check(path, options))
+        stream = OneShotStream(self._client, self._start_check(path, options))
+        stream.resumption = replace(
+            request, seen=(), moved=()
+        )  # Files may be edited before another node runs.
+        return stream
 
     def _start_check(self, path: str, options: requests.FixityCheckOptions) -> OneShotTask:
         from lanternfish.client.tasks.verify import inspect

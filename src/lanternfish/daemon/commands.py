@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from lanternfish.client.client import Client
 from lanternfish.client.events import DownloadSaved, Event
-from lanternfish.client.task import Task, TransferTask
+from lanternfish.client.task import Task
 from lanternfish.client.tasks import one_shots
 from lanternfish.daemon.followers import OVER, EventStream, Line, OneShotStream
 from lanternfish.library.requests import Request, Seconds, TransferRequest
@@ -18,40 +20,57 @@ CHECK_DELAY_PER_100_TASKS_S = 0.05
 class RunTransfers(Request, tag="run_transfers", frozen=True):
     """Runs transfers, and goes on seeding them, until all have finished or one is refused."""
 
-    requests: Sequence[TransferRequest]
+    requests: Sequence[TransferRequest] = ()
+    # These two take the place of the requests once a node has accepted them.
+    ids: Sequence[str] = ()
+    has_succeeded: bool = False
 
 
 class Ping(Request, tag="ping", frozen=True):
-    """Sends probes to a seeder until the node stops."""
+    """Sends probes to a seeder until it is stopped."""
 
     link: str
     interval: Seconds
+    last_seq: int = 0  # That of the last answer that an earlier node reported.
 
 
 async def run_transfers(client: Client, request: RunTransfers) -> EventStream:
-    return _CommandStream(client, [task for task, _ in await client.add_transfers(*request.requests)])
+    if request.requests:
+        request = RunTransfers(ids=[task.id for task, _ in await client.add_transfers(*request.requests)])
+    return _CommandStream(client, request)
 
 
 async def ping(client: Client, request: Ping) -> EventStream:
-    work = partial(one_shots.ping, one_shots.parse_share_link(request.link), request.interval)
-    return _PingStream(client, client.start_one_shot(work, None))
+    work = partial(
+        one_shots.ping, one_shots.parse_share_link(request.link), request.interval, request.last_seq
+    )
+    stream = _PingStream(client, client.start_one_shot(work, None))
+    stream.resumption = request
+    return stream
 
 
 class _PingStream(OneShotStream):
-    def _hears(self, event: Event, tasks: Sequence[Task]) -> bool:
-        return True
+    resumption: Ping
+
+    def take_lines(self) -> list[Line]:
+        for line in (lines := super().take_lines()):
+            self.resumption = replace(self.resumption, last_seq=line.get("seq", self.resumption.last_seq))
+        return lines
 
 
 class _CommandStream(EventStream):
-    """All the events of a node that does nothing but these transfers."""
+    """All the events of a client that does nothing but these transfers."""
 
-    def __init__(self, client: Client, tasks: Sequence[TransferTask]) -> None:
+    resumption: RunTransfers
+
+    def __init__(self, client: Client, accepted: RunTransfers) -> None:
+        self._tasks = tasks = [client.transfers[id] for id in accepted.ids if id in client.transfers]
+        if not tasks:
+            raise Refused("Another download has taken this one's place.")
         super().__init__(client, tasks[0])
-        self._tasks = tasks
-        self._has_succeeded = self._is_over = False
-        self._backlog += dict.fromkeys(
-            event for task in tasks for event in client.latest_events(task, client.host.now)
-        )
+        self.resumption, self._is_over = accepted, False
+        known = ((*client.latest_events(task, client.host.now), task.success_event) for task in tasks)
+        self._backlog += dict.fromkeys(event for events in known for event in events if event)
         self._watchers = [client.host.spawn(watch()) for watch in (self._note_success, self._note_end)]
 
     def close(self, now: float) -> None:
@@ -61,7 +80,7 @@ class _CommandStream(EventStream):
 
     def end_with(self, refusal: Refused) -> None:
         """A command that is stopped while it seeds has done what was asked, unless it is repairing files."""
-        has_succeeded = self._has_succeeded or all(map(_has_succeeded, self._tasks))
+        has_succeeded = self.resumption.has_succeeded or all(map(_has_succeeded, self._tasks))
         self._is_over |= any(task.refusal_reason for task in self._tasks) or (
             has_succeeded and not any(task.is_seeding_unsaved_files for task in self._tasks)
         )
@@ -69,7 +88,7 @@ class _CommandStream(EventStream):
 
     async def _note_success(self) -> None:
         await self._client.news.wait_until(lambda: all(task.goal_reached for task in self._tasks))
-        self._has_succeeded = True
+        self.resumption = RunTransfers(ids=self.resumption.ids, has_succeeded=True)
 
     async def _note_end(self) -> None:
         client, tasks = self._client, self._tasks

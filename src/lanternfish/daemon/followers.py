@@ -8,7 +8,7 @@ from typing import Any
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, WaitingEvent, event_to_json
 from lanternfish.client.task import OneShotTask, Task, TransferTask
-from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
+from lanternfish.library.requests import PublishCatalogueRequest, Request, ShareRequest
 from lanternfish.runtime.errors import Refused
 
 # The most events buffered for a caller that is not reading. Beyond this, the oldest are dropped. Every
@@ -27,6 +27,7 @@ class EventStream(ABC):
 
     def __init__(self, client: Client, task: Task) -> None:
         self.task = task
+        self.resumption: Request | None = None  # With which another node goes on, if not the request itself.
         self._client = client
         self._backlog: deque[Event] = deque(maxlen=MAX_BUFFERED_EVENTS)
         self._early_ending: list[Line] = []

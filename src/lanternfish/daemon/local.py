@@ -1,96 +1,146 @@
-"""A node inside the caller's own process, whose API is called in memory. `remote.py` calls a daemon's."""
+"""A command's or a program's session with the home's one node. `remote.py` calls a daemon's own API.
+
+Whoever first takes the home's lock runs the node, on a thread of its own, and serves the others through a
+socket. When that node ends, those who are left race for the lock again, and each takes its session along.
+"""
 
 import contextlib
+import gc
+import itertools
+import logging
+import math
+import os
 import threading
+import time
+from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator
+from queue import Empty, SimpleQueue
 from typing import Any
 
-from lanternfish.client.events import Event, event_from_json
+import msgspec
+
+from lanternfish.client.catalogue_finder import origins_in
+from lanternfish.client.events import Event, WaitingEvent, event_from_json
 from lanternfish.client.limits import Limits
-from lanternfish.daemon.api import Api
-from lanternfish.daemon.followers import EventStream
-from lanternfish.daemon.runner import ClientRunner
+from lanternfish.daemon.remote import proxy_variables
+from lanternfish.daemon.runner import NodeRunner
+from lanternfish.daemon.session import CLOSED_MESSAGE, PROGRAM, Memory, Message, Terms
 from lanternfish.directory import Network
 from lanternfish.host import no_op_callback
-from lanternfish.library.library import Library
+from lanternfish.library.database import Database
 from lanternfish.library.requests import Request
-from lanternfish.runtime import EventLoopDriver, Refused
-from lanternfish.runtime.bridge import ThreadBridge
-from lanternfish.runtime.driver import SHUTDOWN_DELAY_S
+from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
+from lanternfish.runtime.bridge import INTERRUPT_POLL_INTERVAL_S
+from lanternfish.runtime.control_socket import (
+    NODE_IS_SILENT_CAUSE,
+    NODE_SILENT_AFTER_S,
+    Conversation,
+    node_socket_path,
+)
+from lanternfish.runtime.home import HOME_FORMAT_VERSION
+from lanternfish.system.sockets import monotonic
 
-CLOSED_MESSAGE = "This Lanternfish has been closed."
+log = logging.getLogger(__name__)
+
+RETRY_S = 0.02  # Between attempts to take the lock or to reach its holder.
+ENDING_PATIENCE_S = 2.0  # A caller that is ending waits this long for another process's node to answer.
+NODE_IS_SILENT = WaitingEvent("node", NODE_IS_SILENT_CAUSE, None)
+_SUCCESSES = "sharing", "saved", "published", "mirrored"  # A new node reports these again.
+
+WaitHandler = Callable[[WaitingEvent], object]
 
 
-class LocalNode:
-    """Runs a client and its API on a thread of their own. Any other thread may make requests.
-
-    Once the node has stopped, every request is refused with the reason `stopped`.
-    """
+class HomeNode:
+    """Takes requests from any thread. Once it has stopped, each is refused with the reason `stopped`."""
 
     def __init__(
         self,
-        driver: EventLoopDriver,
-        library: Library,
+        home: Home,
+        command: str,
         limits: Limits,
-        find_network: Callable[[], Network],
+        network: Network | Refused,
         *,
-        is_metered: bool = False,
+        can_ask: bool = False,
+        patience: float = math.inf,
+        on_wait: WaitHandler = lambda wait: log.warning("Waiting, since %s.", wait.cause),
     ) -> None:
-        """`find_network` is called only once a request needs the network, and may refuse that request."""
-
-        def connect() -> None:
-            network = find_network()
-            runner.count_traffic(always=is_metered)
-            self.client.connect_to_network(network, driver.now())
-
-        self._driver = driver
-        self._runner = runner = ClientRunner(driver, library, None, limits)
-        self.client = runner.client
-        self.client.connect_on_demand = connect
-        self.api = Api(self.client)
-        self.bridge = ThreadBridge(driver, CLOSED_MESSAGE)
-        self._streams: dict[EventStream, None] = {}  # Only the event loop uses this.
-        self._thread: threading.Thread | None = None
+        """`network` may be the refusal for a request that needs one. `patience` is for a silent node."""
+        self.runner: NodeRunner | None = None  # Set while the node runs in this process.
+        self._home, self._patience, self._on_wait = home, patience, on_wait
+        self._terms = Terms(
+            command=command,
+            pid=os.getpid(),
+            began_at=monotonic(),
+            limits=limits,
+            network=network.to_toml() if isinstance(network, Network) else None,
+            why_offline=str(network) if isinstance(network, Refused) else None,
+            can_ask=can_ask,
+            proxy_variables=proxy_variables(),
+        )
+        self._memory: Memory = defaultdict(dict, progress={}, origins=origins_in(home))
+        self._ids = itertools.count()
+        self._unanswered: dict[int, tuple[Message, SimpleQueue[Message]]] = {}
+        self._lock = threading.RLock()  # The garbage collector may close a stream while it is held.
+        self._send: Callable[[Message], object] | None = None
+        self._hang_up: Callable[[], object] = no_op_callback
+        self._nodes = 0  # How many the session has been on.
+        self._heard_at = monotonic()
+        self._stopped_at = math.inf
+        self._failure: BaseException | None = None
         self._crash: BaseException | None = None
-
-    def start(self, run_loop: Callable[[], object], on_end: Callable[[], object] = no_op_callback) -> None:
-        """Starts the thread, which calls `run_loop` to run the driver, and `on_end` last of all."""
-
-        def run() -> None:
-            try:
-                with contextlib.ExitStack() as ending:
-                    for step in on_end, self._runner.close, self.bridge.close:
-                        ending.callback(step)
-                    run_loop()
-            except BaseException as error:
-                self._crash = error
-
-        self._thread = threading.Thread(target=run, name="lanternfish", daemon=True)
+        self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
-    def stop(self, now: float) -> None:
-        """Ends every request and all seeding. Only the event loop may call this."""
-        for stream in self._streams:
-            stream.end_with(Refused(CLOSED_MESSAGE, "stopped"))
-        self.client.stop(now)
-        self._driver.stop(now + SHUTDOWN_DELAY_S * self.client.is_connected)
+    def stop(self) -> None:
+        """Ends every request and all seeding, and the second time waits for nothing. Safe in a signal."""
+        self._stopped_at = monotonic() if self._stopped_at == math.inf else -math.inf
+        if send := self._send:
+            send({"op": "stop"})
 
     def close(self) -> None:
-        """Stops the node, and waits for that. Raises any error that has ended its event loop."""
-        assert self._thread
-        self._driver.call_soon_threadsafe(self.stop)
-        self._thread.join()
+        """Stops, and gives up the node if it runs here. Raises any error that has ended its event loop."""
+        self._stopped_at = min(self._stopped_at, monotonic())
+        try:
+            with contextlib.suppress(Refused, OSError):
+                self._ask({"op": "end"})
+        finally:
+            with self._lock:
+                self._failure = Refused(CLOSED_MESSAGE, "stopped")
+                self._hang_up()
+            self._thread.join()
         crash, self._crash = self._crash, None
         if crash:
             raise crash
 
+    @property
+    def is_silent(self) -> bool:
+        return not self.runner and monotonic() > self._heard_at + NODE_SILENT_AFTER_S
+
     def send_request(self, request: Request) -> Any:
-        return self.bridge.run(self.api.handle(request))
+        return self._ask({"op": "call", "request": msgspec.to_builtins(request)})
+
+    def open(self, request: Request, on_wait: WaitHandler | None = None) -> str:
+        """Starts a request that lasts until `finish`, and returns the name of its stream."""
+        name = str(next(self._ids))
+        try:
+            self._ask({"op": "open", "stream": name, "request": msgspec.to_builtins(request)}, on_wait)
+        except BaseException:
+            self.finish(name)
+            raise
+        return name
+
+    def finish(self, name: str) -> None:
+        """Ends a request without waiting. Even the garbage collector may call this."""
+        self._post({"op": "finish", "stream": name})
 
     def run_one_shot(self, request: Request, *, waits: bool = True) -> Generator[Event, None, None]:
         """Runs a request and yields its events. `waits` is for a daemon, which may be away."""
-        with self.opened(request) as events:
-            yield from events
+        name = str(next(self._ids))
+        try:
+            yield from self._read(name, msgspec.to_builtins(request), no_op_callback, None)
+        except BaseException:
+            self.finish(name)
+            raise
 
     @contextlib.contextmanager
     def opened(
@@ -99,38 +149,165 @@ class LocalNode:
         *,
         on_idle: Callable[[], object] = no_op_callback,
         on_notice: Callable[[str], object] = no_op_callback,
+        on_wait: WaitHandler | None = None,
     ) -> Iterator[Iterator[Event]]:
         """Starts a request, which ends with the context, and yields its events. Both may raise Refused."""
-
-        async def open_stream() -> EventStream:
-            self._streams[stream := await self.api.open(request)] = None
-            return stream
-
-        async def finish() -> str | None:
-            del self._streams[stream]
-            return await stream.finish()
-
-        stream = self.bridge.run(open_stream())
+        name = self.open(request, on_wait)
         try:
-            yield self._read(stream, on_idle)
+            yield self._read(name, None, on_idle, on_wait)
         finally:
-            with contextlib.suppress(Refused):  # The node may have stopped.
-                if notice := self.bridge.run(finish()):
+            with contextlib.suppress(Refused):  # If the node is silent, the message waits for it.
+                finishing = self._post({"op": "finish", "stream": name})
+                if notice := self._await(finishing, no_op_callback, patience=0):
                     on_notice(notice)
 
-    def _read(self, stream: EventStream, on_idle: Callable[[], object]) -> Iterator[Event]:
+    def _read(
+        self, name: str, request: Message | None, on_idle: Callable[[], object], on_wait: WaitHandler | None
+    ) -> Iterator[Event]:
+        told: dict[object, int] = {}  # The node from which each success was last heard.
         while True:
             try:
-                lines = self.bridge.run(stream.wait_for_events())
-            except Refused as stopped:  # The event loop has ended, so this thread may take what is left.
-                stream.end_with(stopped)
-                lines = stream.take_lines()
+                lines = self._ask({"op": "read", "stream": name, "request": request}, on_wait)
+            except Refused as refusal:
+                resumption = msgspec.to_builtins(self._memory["streams"].get(name, {}))
+                if refusal.reason == "stopped" and resumption.get("has_succeeded"):
+                    return
+                raise
+            request = None
             if not lines:
                 on_idle()
             for line in lines:
-                if "event" in line:
-                    yield event_from_json(line)
-                elif "error" in line:
+                if "error" in line:
                     raise Refused.from_json(line)
-                else:
+                if "event" not in line:
                     return
+                if line["event"] in _SUCCESSES:
+                    key = line["event"], line.get("link"), line.get("edition")
+                    earlier, told[key] = told.get(key, self._nodes), self._nodes
+                    if earlier != self._nodes:
+                        continue
+                yield event_from_json(line)
+
+    def _post(self, message: Message) -> "tuple[int, SimpleQueue[Message]]":
+        message["id"], replies = next(self._ids), SimpleQueue[Message]()
+        with self._lock:
+            self._unanswered[message["id"]] = message, replies
+            if self._failure:
+                replies.put({})
+            elif self._send:
+                self._send(message)
+        return message["id"], replies
+
+    def _ask(self, message: Message, on_wait: WaitHandler | None = None) -> Any:
+        posted = self._post(message)
+        try:
+            return self._await(posted, on_wait or self._on_wait, self._patience)
+        finally:
+            with self._lock:
+                if self._unanswered.pop(posted[0], None) and self._send:
+                    self._send({"op": "cancel", "id": posted[0]})
+
+    def _await(
+        self, posted: "tuple[int, SimpleQueue[Message]]", on_wait: WaitHandler, patience: float
+    ) -> Any:
+        asked_at, silent_turns = monotonic(), 0
+        while True:
+            with contextlib.suppress(Empty):
+                reply = posted[1].get(timeout=INTERRUPT_POLL_INTERVAL_S)
+                break
+            if monotonic() > self._stopped_at + ENDING_PATIENCE_S:
+                raise Refused(CLOSED_MESSAGE, "stopped")
+            if not self.is_silent:
+                silent_turns = 0
+            # The first turn is passed over, since this process may itself have been suspended.
+            elif (silent_turns := silent_turns + 1) == 2:
+                on_wait(NODE_IS_SILENT)
+            elif silent_turns > 2 and monotonic() > asked_at + patience:
+                raise Refused(NODE_IS_SILENT_CAUSE, "timeout")
+        if not reply:
+            assert self._failure
+            raise self._failure
+        if "error" in reply:
+            raise Refused.from_json(reply)
+        return reply["result"]
+
+    # The rest runs on the session's own thread.
+
+    def _run(self) -> None:
+        try:
+            if self._home.check_format() < HOME_FORMAT_VERSION and self._home.is_role_locked("daemon"):
+                Database(self._home).open()  # It refuses if that daemon is of an earlier release.
+            while not self._failure and self._stopped_at == math.inf:
+                if self._nodes and not self._home.path.is_dir():
+                    raise Refused(f"The home {self._home.path} has gone. Run this again once it is back.")
+                # A daemon that is starting has the first claim.
+                if not self._home.is_role_locked("daemon") and (unlock := self._home.lock_for_node()):
+                    self._run_node(unlock)
+                else:
+                    self._attend()
+        except BaseException as error:
+            self._failure = self._failure or error
+        with self._lock:
+            self._failure = self._failure or Refused(CLOSED_MESSAGE, "stopped")
+            for _, replies in [*self._unanswered.values()]:
+                replies.put({})
+
+    def _run_node(self, unlock: Callable[[], None]) -> None:
+        with contextlib.ExitStack() as running:
+            running.callback(unlock)
+            udp = running.enter_context(contextlib.closing(UdpSockets(None, None)))
+            driver = EventLoopDriver(udp, self._home.open_saved_state("user"))
+            running.callback(driver.close)
+            self.runner = runner = running.enter_context(contextlib.closing(NodeRunner(self._home, driver)))
+            running.callback(setattr, self, "runner", None)
+            send = runner.attach(self._terms_with_memory(), self._hear)
+            runner.try_to_listen()
+            with self._linked(send, lambda: driver.call_soon_threadsafe(runner.stop)):
+                try:
+                    driver.run(runner.node, embedded=self._terms.command == PROGRAM)
+                except BaseException as error:
+                    self._crash, self._failure = error, Refused(CLOSED_MESSAGE, "stopped")
+
+    def _attend(self) -> None:
+        if self._terms.command != PROGRAM:
+            gc.enable()
+        with contextlib.suppress(OSError), Conversation.begin(node_socket_path(self._home)) as conversation:
+            conversation.send(msgspec.to_builtins(self._terms_with_memory()))
+            with self._linked(conversation.send, conversation.abort):
+                for message in conversation.messages():
+                    self._hear(message)
+        time.sleep(RETRY_S)
+
+    def _terms_with_memory(self) -> Terms:
+        return msgspec.structs.replace(self._terms, memory=msgspec.to_builtins(dict(self._memory)))
+
+    @contextlib.contextmanager
+    def _linked(self, send: Callable[[Message], object], hang_up: Callable[[], object]) -> Iterator[None]:
+        with self._lock:
+            self._nodes += 1
+            self._send, self._hang_up = send, hang_up
+            if self._failure or self._stopped_at < math.inf:
+                hang_up()
+            else:
+                for message, _ in [*self._unanswered.values()]:
+                    send(message)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._send, self._hang_up = None, no_op_callback
+
+    def _hear(self, message: Message) -> None:
+        self._heard_at = monotonic()
+        for table, changes in message.get("memory", {}).items():
+            for key, record in changes.items():
+                if record is None:
+                    self._memory[table].pop(key, None)
+                else:
+                    self._memory[table][key] = record
+        with self._lock:
+            if asked := self._unanswered.pop(message.get("id", -1), None):
+                asked[1].put(message)
+            elif "error" in message and "id" not in message:  # The node has refused the session itself.
+                self._failure = Refused.from_json(message)
+                self._hang_up()

@@ -59,11 +59,10 @@ class DaemonClient:
 
     def pass_on_proxy(self) -> None:
         """Tells the daemon of the proxy that this process's environment names, if any."""
-        if any(map(os.environ.get, PROXY_VARIABLES)):
-            names = (name for name in PROXY_VARIABLES + NO_PROXY_VARIABLES if name in os.environ)
+        if variables := proxy_variables():
             # A daemon of an earlier release has no such method, and must still take the command itself.
             with contextlib.suppress(Refused):
-                self.call("proxy", variables={name: os.environ[name] for name in names})
+                self.call("proxy", variables=variables)
 
     def call(self, method: str, **params: Any) -> Any:
         """Calls a method, and waits for its result for as long as the daemon answers other calls.
@@ -180,6 +179,11 @@ class DaemonClient:
                 latest[WaitingEvent] = notice
                 yield notice
             time.sleep(RECONNECT_DELAY_S)
+
+
+def proxy_variables() -> dict[str, str]:
+    names = PROXY_VARIABLES + NO_PROXY_VARIABLES if any(map(os.environ.get, PROXY_VARIABLES)) else ()
+    return {name: os.environ[name] for name in names if name in os.environ}
 
 
 def _encoded(request: "Request") -> tuple[str, dict[str, Any]]:

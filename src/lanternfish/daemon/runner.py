@@ -1,70 +1,197 @@
-"""Runs a client on the real event loop, and enforces the monthly traffic limit."""
+"""Runs the home's node, in the one process that holds the home's lock, for all who use that home."""
 
 import contextlib
-from typing import TYPE_CHECKING
+import logging
+import os
+import threading
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING, Any
 
 from lanternfish.client.client import Client
 from lanternfish.client.events import WaitingEvent
-from lanternfish.client.limits import Limits
+from lanternfish.client.shared_node import Points, SharedNode
+from lanternfish.daemon.session import Message, Session, Terms
 from lanternfish.directory import Network
+from lanternfish.host import Event, no_op_callback
 from lanternfish.library.library import Library
-from lanternfish.runtime.driver import EventLoopDriver
+from lanternfish.runtime import ControlServer, EventLoopDriver, Home, Refused
+from lanternfish.runtime.control_socket import NODE_SOCKET_NAME, Conversation, refusal_of
+from lanternfish.runtime.driver import SHUTDOWN_DELAY_S
+from lanternfish.runtime.network_file import is_network_of_home, reaches_by_ipv4, remember_network
+from lanternfish.system.sockets import ControlChannel
 
 if TYPE_CHECKING:
     from lanternfish.runtime.traffic_meter import TrafficMeter
 
+log = logging.getLogger(__name__)
 
-class ClientRunner:
-    """Connects a `Client` to an event loop and a traffic meter."""
 
-    def __init__(
-        self,
-        driver: EventLoopDriver,
-        library: Library,
-        network: Network | None,
-        limits: Limits,
-        *,
-        keep_circuits_ready_s: float = 0,
-    ) -> None:
-        # Load the database first, because the traffic limits saved in it apply to every command.
-        if library.database.path.exists():
-            with contextlib.suppress(OSError):
-                library.database.read_snapshot()
-        self._driver = driver
-        self.client = Client(
-            driver.host, network, library, limits, driver.now(), keep_circuits_ready_s=keep_circuits_ready_s
-        )
+class NodeRunner:
+    """Connects clients to one node, its event loop, its traffic meter and the socket of its sessions."""
+
+    def __init__(self, home: Home, driver: EventLoopDriver, keep_circuits_ready_s: float = 0) -> None:
+        self.home, self.driver = home, driver
+        self.node = SharedNode(driver.host, keep_circuits_ready_s)
+        self.node.on_limits = self._follow_limits
         self.meter: TrafficMeter | None = None
-        driver.listeners.append(self.client.handle_node_event)
+        self.sessions: dict[Session, None] = {}
+        self._clients: list[Client] = []
+        self._server: ControlServer | None = None
+        self._conversations: set[Conversation] | None = set()
+        self._closing = threading.Lock()
+        self._is_stopping = False
+        driver.listeners.append(self._pass_on)
 
-    def count_traffic(self, *, always: bool) -> None:
-        """Starts the meter if there is a monthly limit, or `always`. Call this before any task runs."""
-        driver, client = self._driver, self.client
-        if always or client.limits.monthly:
+    def add(self, client: Client) -> None:
+        self._clients.append(client)
+        if self.meter and self.meter.spent:
+            self._follow_meter(self.driver.now())
+
+    def remove(self, client: Client) -> None:
+        self._clients.remove(client)
+        self.node.leave(client)
+
+    def listen(self) -> None:
+        """Lets the home's other commands reach this node."""
+        self._server = self._server or ControlServer(self.home, NODE_SOCKET_NAME, self._answer)
+
+    def try_to_listen(self) -> None:
+        """Work that needs no room goes on without a socket. The other commands then wait, and say so."""
+        with contextlib.suppress(OSError, Refused):
+            if not self._is_stopping:
+                self.listen()
+
+    def go_online(self, network: Network) -> Network:
+        """Prepares to use a network for a session. Returns the node's own file, if it has one already."""
+        own = next((client.network for client in self._clients if client.network), network)
+        if own != network and not is_network_of_home(self.home, own, network):
+            raise Refused("A command in this home is on another network. Stop it, or use another home.")
+        if self.node.user:
+            return own
+
+        def remember() -> None:
+            if not remember_network(self.home, network):
+                log.warning("This home's user keeps its own network file, so give --network at every start.")
+
+        self.home.write_format_version()
+        self.driver.host.has_ipv4 = reaches_by_ipv4(network)
+        failed = partial(log.warning, "Cannot remember the network file: %s")
+        self.driver.host.run("memory", remember, no_op_callback, lambda error, _: failed(error))
+        return network
+
+    def count_traffic(self) -> None:
+        if not self.meter:
             from lanternfish.runtime.traffic_meter import TrafficMeter
 
-            self.meter = TrafficMeter(
-                driver, client.library.home, "user", client.limits.monthly, self._follow_meter
-            )
-            driver.host.spawn(self._follow_settings(self.meter))
+            limit = self.node.limits.monthly
+            self.meter = TrafficMeter(self.driver, self.home, "user", limit, self._follow_meter)
             if self.meter.spent:
-                self._follow_meter(driver.now())
+                self._follow_meter(self.driver.now())
+
+    def stop(self, now: float) -> Points:
+        """Ends the node, and returns its points. Whoever has a session takes it to the home's next node."""
+        self._is_stopping, points = True, self.node.points
+        for session in self.sessions:
+            session.hand_over()
+        for client in self._clients:
+            client.stop(now)
+        self.driver.stop(now + SHUTDOWN_DELAY_S * bool(self.node.user))
+        return points
 
     def close(self) -> None:
         """Saves the traffic count and the downloads' progress. Call this after the event loop has ended."""
+        if self._server:
+            self._server.close()
+        with self._closing:
+            conversations, self._conversations = self._conversations or (), None
+        for conversation in conversations:
+            conversation.end()
         if self.meter:
             self.meter.close()
-        # If saving fails, each download recomputes its progress from its own files at the next start.
-        with contextlib.suppress(OSError):
-            self.client.library.save_resume_data()
-        self.client.library.roles.release_all()
+        for client in self._clients:
+            # If saving fails, each download recomputes its progress from its own files at the next start.
+            with contextlib.suppress(OSError):
+                client.library.save_resume_data()
+            client.library.roles.release_all()
 
-    async def _follow_settings(self, meter: "TrafficMeter") -> None:
-        while True:
-            await self.client.news.wait_until(lambda: meter.limit != self.client.limits.monthly)
-            meter.limit = self.client.limits.monthly
+    def attach(self, terms: Terms, send: Callable[[Message], object]) -> Callable[[Message | None], None]:
+        """Begins a session, and returns the function that takes its messages, or None at its end.
+
+        This blocks, so the event loop must not call it.
+        """
+
+        def begin(now: float) -> None:
+            if not self._is_stopping:
+                begun.append(Session(self, library, terms, send))
+
+        def take(message: Message | None, now: float) -> None:
+            for session in () if self._is_stopping else begun:
+                session.take(message, now)
+
+        library, begun = Library(self.home, can_ask=terms.can_ask), list[Session]()
+        terms.restore(library)
+        self.driver.call_soon_threadsafe(begin)
+        return lambda message: self.driver.call_soon_threadsafe(partial(take, message))
+
+    def _answer(self, method: str, params: dict[str, Any]) -> Any:
+        if method == "attach":
+            return self._converse
+        if method == "status":
+            return self.driver.call_and_wait(self._status)
+        if method != "stop" or any(client.library.database.for_daemon for client in self._clients):
+            raise Refused("This socket answers only 'status'. Run `lanternfish daemon` for more.")
+        return self.driver.call_and_wait(self.stop)
+
+    def _status(self, now: float) -> dict[str, Any]:
+        sessions = [session.terms.describe(now) for session in self.sessions]
+        own = {"command": NODE_SOCKET_NAME, "pid": os.getpid(), "node_pid": os.getpid(), "sessions": sessions}
+        return self.node.status(now) | own | self.driver.status(now)
+
+    def _converse(self, channel: ControlChannel) -> None:
+        """Serves another process's session, which ends with its connection, however that process ends."""
+        with Conversation(channel) as conversation:
+            with self._closing:
+                if self._conversations is None:
+                    return
+                (open_ones := self._conversations).add(conversation)
+            try:
+                self._serve(conversation)
+            finally:
+                with self._closing:
+                    if self._conversations is not None:
+                        open_ones.remove(conversation)
+
+    def _serve(self, conversation: Conversation) -> None:
+        def send(message: Message) -> None:
+            """Heartbeats must not pile up for a command that is suspended."""
+            if message != {"memory": {}} or not conversation.is_behind:
+                conversation.send(message)
+
+        for terms in (messages := conversation.messages()):
+            try:
+                take = self.attach(Terms.from_json(terms), send)
+            except Exception as error:
+                conversation.send(refusal_of(error))
+                return
+            try:
+                for message in messages:
+                    take(message)
+            finally:
+                take(None)
+
+    def _pass_on(self, report: Event, now: float) -> None:
+        for client in [*self._clients]:
+            client.handle_node_event(report, now)
+
+    def _follow_limits(self, now: float) -> None:
+        if self.meter:
+            self.meter.set_limit(self.node.limits.monthly, now)
+        elif self.node.limits.monthly:
+            self.count_traffic()
 
     def _follow_meter(self, now: float) -> None:
         assert self.meter
         wait = self.meter.quota_wait_status(now)
-        self.client.set_network_suspended(WaitingEvent(**wait) if wait else None, now)
+        for client in self._clients:
+            client.set_network_suspended(WaitingEvent(**wait) if wait else None, now)

@@ -54,10 +54,7 @@ class ApiServer:
             return client.network.to_toml() if client.network else ""
 
         async def use_proxy(asked: UseProxy) -> None:
-            if client.is_connected:
-                client.user_node.tcp_fallback.use_proxy_settings(asked.variables)
-            else:
-                driver.host.streams.add_proxy_settings(asked.variables)
+            client.use_proxy(asked.variables)
 
         self.api = api
         self.bridge = ThreadBridge(driver, "The daemon has stopped.")

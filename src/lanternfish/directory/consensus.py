@@ -360,19 +360,6 @@ class Consensus:
         return self if handovers is self.handovers else replace(self, handovers=handovers)
 
 
-def is_later_document(document: bytes, other: bytes, unix_time: float) -> bool:
-    """Whether a user prefers one full document to another. Both must have been verified earlier."""
-
-    def outline(document: bytes) -> Consensus:
-        *handovers, signed = read_signed_headers(Reader(document))
-        return Consensus.empty(signed.header.network).build_successor(signed, (), tuple(handovers))
-
-    try:
-        return outline(document).is_newer_for_user(outline(other), unix_time)
-    except Malformed:
-        return False
-
-
 def decode_relay_records(records: EncodedRelayRecords, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
     """Returns the parsed relay for each record, reusing the entries that are already in `known`."""
     return {record: known.get(record) or decode_relay(record) for record in records}

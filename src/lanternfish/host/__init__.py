@@ -21,7 +21,6 @@ from lanternfish.host.host import (
     Node,
     no_op_callback,
 )
-from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.timers import Timer, TimerQueue
 from lanternfish.host.watchdog import OneOffQueue, PathQueue, SilentDiskError
 
@@ -39,7 +38,6 @@ __all__ = [
     "Host",
     "Node",
     "OneOffQueue",
-    "OtherCommands",
     "PathQueue",
     "Semaphore",
     "SilentDiskError",

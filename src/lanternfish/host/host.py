@@ -9,7 +9,6 @@ from random import Random
 from typing import Any, NoReturn, Protocol, TypeVar
 
 from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_until
-from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.segments import HostSegments
 from lanternfish.host.streams import HostStreams
 from lanternfish.host.timers import Timer, TimerQueue
@@ -123,7 +122,14 @@ class Host:
         # Survives a restart of the node, but differs in a copied home or a cloned machine. The driver sets
         # this value. It is never sent.
         self.instance_id = b""
-        self.other_commands = OtherCommands()  # The driver replaces this if the home can be shared.
+        # The driver sets the next three. The calls block, because a datagram that has been sent to the wrong
+        # relay cannot be taken back, so they are only for rare choices of relays.
+        self.write_through: Callable[[str, bytes], bool] | None = None
+        # The relays through which any home in this place has seeded, even one that has since been emptied.
+        self.former_guards: list[bytes] = []
+        self.note_former_guard: Callable[[bytes], object] = no_op_callback
+        # Whether this is not the home's node, and so may neither draw a guard nor show itself to a new one.
+        self.is_onlooker = False
         self._memory = dict(memory or {})
 
     def unix_time(self, now: float) -> float:
@@ -289,20 +295,18 @@ class Host:
         """Calls back once no restart can find an older consensus than the last one saved, if ever."""
         self.awaiting_save.append(self.timer(callback))
 
-    def save_shared_value(self, key: str, value: bytes, *, or_later: bool = True) -> bool:
-        """Saves a value on which all the commands of a home must agree, unless another was first.
+    def save_at_once(self, key: str, value: bytes, *, or_later: bool = True) -> bool:
+        """Saves a value before it returns, so that the home's next node finds it however this one ends.
 
-        If another command has changed the value, this returns False, and that value can then be loaded. If
-        the disk refuses, the value is saved later. Without `or_later`, it is dropped, and this returns False.
+        Returns False if the disk refuses. The value is then saved later or, without `or_later`, dropped.
         """
-        if (saved := self.other_commands.compare_and_save(key, value)) is None:
-            if self.other_commands.may_exist and not or_later:
-                return False
-            self.save_value(key, value)
+        if self.write_through and self.write_through(key, value):
+            self._memory[key] = value
+            self.unsaved.pop(key, None)
             return True
-        self._memory[key] = saved
-        self.unsaved.pop(key, None)
-        return saved == value
+        if or_later or not self.write_through:
+            self.save_value(key, value)
+        return not self.write_through
 
     def persistent_secret(self, key: str) -> bytes:
         """Returns a named secret, which is generated on first use and saved across restarts."""

@@ -1,20 +1,13 @@
-"""Reads from a home's files how it seeds, and whether it is seeding now. `roles.py` has the rule."""
-
-from typing import TYPE_CHECKING
+"""Reads from a home's files how it seeds. `roles.py` has the rule."""
 
 from lanternfish import system
-from lanternfish.library.requests import (
-    SeederVisibility,
-)
+from lanternfish.library.requests import SeederVisibility
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
-if TYPE_CHECKING:
-    pass
-
 
 def is_any_role_held(home: Home) -> bool:
-    """Whether any process seeds from this home."""
+    """Whether a process of an earlier release, which has these locks, seeds from this home."""
     try:
         for kind in "hidden", "public":
             for path in (home.path / "run").glob(f"{kind}-*.lock"):

@@ -58,7 +58,7 @@ from lanternfish.library.requests import (
     states_exclusions,
     takes_something_back,
 )
-from lanternfish.library.roles import SeedingRoleLocks, seeding_roles_of
+from lanternfish.library.roles import MirrorRole, SeedingRoles, seeding_roles_of
 from lanternfish.library.stated_rules import bind_rules
 from lanternfish.library.validation import (
     absolute_path,
@@ -116,9 +116,7 @@ class Library:
     Only the daemon stores transfers on disk. Those of other commands end with their process.
     """
 
-    def __init__(
-        self, home: Home, *, for_daemon: bool = False, at_terminal: bool = False, for_program: bool = False
-    ) -> None:
+    def __init__(self, home: Home, *, for_daemon: bool = False, can_ask: bool = False) -> None:
         self.home = home
         self.fixity_log_lock = threading.Lock()  # Checks of different disks share one counter of entries.
         # Each log's entries are numbered and written under its own lock, so that they stay in order.
@@ -126,10 +124,11 @@ class Library:
         self.logs_of_daemon: list[Path] | None = None  # Kept by `logs_of_home`.
         self.paths_being_checked: set[Path] = set()  # Only the event loop uses this.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
-        self.can_ask = for_daemon or at_terminal or for_program
+        self.can_ask = for_daemon or can_ask
+        self.waits_for_destinations = for_daemon  # Otherwise a download fails if its folder is in use.
         self.database = Database(home, for_daemon=for_daemon)
         self.known_files = KnownFiles(home, self.database)
-        self.roles = SeedingRoleLocks(self.database, self.snapshot_with_daemon_transfers)
+        self.roles = SeedingRoles(self.database, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}
@@ -371,7 +370,7 @@ class Library:
                     "This home publishes or mirrors that catalogue. Remove that transfer first, and"
                     " then unsubscribe."
                 )
-            elif self.roles.is_mirrored_by_a_command(link):
+            elif self.roles.is_claimed_in_home(MirrorRole(link)):
                 raise Refused(
                     "A command in this home is mirroring that catalogue. Stop it first, and then unsubscribe."
                 )

@@ -8,16 +8,14 @@ for as long as it lasts.
 """
 
 import contextlib
-import os
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.home_kind import kind_of_home, record_kind_of_home
-from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import (
     PublishCatalogueRequest,
     SeederVisibility,
@@ -37,8 +35,6 @@ class MirrorRole(NamedTuple):
 
 
 SeedingRole = SeederVisibility | Literal["catalogue"] | MirrorRole
-
-LOCK_NAME_BYTES = 6
 
 MIXED_PUBLIC_AND_HIDDEN_MESSAGE = (
     "This home is for {} shares. It cannot have both kinds, because a public share would give away the"
@@ -61,17 +57,17 @@ def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:
     return "hidden" if "hidden" in kinds else "public" if kinds else None
 
 
-class SeedingRoleLocks:
-    """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
+class SeedingRoles:
+    """The roles that one client's transfers claim. All the clients of a home run in one process."""
 
     def __init__(self, database: "Database", read_choices: Callable[[], LibrarySnapshot]) -> None:
         """`read_choices` returns the stored choices, including the transfers of a daemon that is stopped."""
         self._home = database.home
         self._read_choices = read_choices
         self._database = database
-        self._name = os.urandom(LOCK_NAME_BYTES).hex()
+        self.all_in_home = [self]  # The node replaces this with those of all its clients.
         self._claims: Counter[SeedingRole] = Counter()
-        self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
+        self._key_lock = contextlib.ExitStack()  # It is a file, since `rekey` needs it too, and has no node.
         self._changing = threading.Lock()
 
     def acquire(self, *roles: SeedingRole, tentatively: bool = False) -> Callable[[], None]:
@@ -83,9 +79,8 @@ class SeedingRoleLocks:
         with contextlib.ExitStack() as claims:
             for role in roles:
                 with self._changing:
-                    if not self._claims[role]:
-                        self._locks[role] = lock = contextlib.ExitStack()
-                        lock.enter_context(self._locked(role))
+                    if role == "catalogue" and not self._claims[role]:
+                        self._key_lock.enter_context(self._home.lock_role(role))
                     self._claims[role] += 1
                 claims.callback(partial(self._release, role))
                 if role != "catalogue" and not isinstance(role, MirrorRole):
@@ -93,55 +88,26 @@ class SeedingRoleLocks:
             return claims.pop_all().close
 
     def release_all(self) -> None:
-        """Releases every role lock, for a node that stops while its process keeps running."""
+        """Releases every role, for a client that stops while its process keeps running."""
         with self._changing:
-            while self._locks:
-                self._locks.popitem()[1].close()
+            self._claims.clear()
+            self._key_lock.close()
 
-    def is_mirrored_by_a_command(self, link: str) -> bool:
-        paths = (self._home.path / "run").glob(f"mirror-{hashed_record_key(link)}-*.lock")
-        return any(self._is_held(path.stem) for path in paths)
+    def is_claimed_in_home(self, role: SeedingRole) -> bool:
+        return any(one._claims[role] > 0 for one in [*self.all_in_home])
 
     def _release(self, role: SeedingRole) -> None:
         with self._changing:
             self._claims[role] -= 1
-            if not self._claims[role] and role in self._locks:
-                self._locks.pop(role).close()
-
-    @contextlib.contextmanager
-    def _locked(self, role: SeedingRole) -> Iterator[None]:
-        """Holds the lock file of one role.
-
-        A node takes its own seeding lock before it looks for locks of the opposite kind. Two nodes that start
-        at the same time therefore cannot both miss each other.
-        """
-        if role == "catalogue":
-            with self._home.lock_role(role):
-                yield
-            return
-        kind = f"mirror-{hashed_record_key(role.link)}" if isinstance(role, MirrorRole) else role
-        other = {"hidden": "public", "public": "hidden"}.get(kind)
-        with self._home.lock_role(f"{kind}-{self._name}"):
-            try:
-                for path in self._home.ensure_folder("run").glob(f"{other}-*.lock") if other else ():
-                    if self._is_held(path.stem):
-                        raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other))
-                yield
-            finally:
-                self._forget(f"{kind}-{self._name}")
-
-    def _is_held(self, name: str) -> bool:
-        try:
-            with self._home.lock_role(name):
-                # Nobody holds this lock, so its file was left by a process that was killed.
-                self._forget(name)
-        except Refused:
-            return True
-        return False
+            if role == "catalogue" and not self._claims[role]:
+                self._key_lock.close()
 
     def _require_kind_of_home(self, wanted: SeederVisibility, tentatively: bool) -> None:
         """Records the home's kind if it has none yet, and raises Refused unless it is the wanted one."""
-        other = "hidden" if wanted == "public" else "public"
+        other: SeederVisibility = "hidden" if wanted == "public" else "public"
+        # The wanted kind has been claimed first, so two requests at the same time cannot miss each other.
+        if self.is_claimed_in_home(other):
+            raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other))
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
         if not kind_of_home(self._home):
             kind = _visibility_so_far(choices := self._read_choices())
@@ -161,7 +127,3 @@ class SeedingRoleLocks:
                 f" address becomes known to anybody with any of its links, remove its {other} transfers and"
                 f" rename {files[other]} to {files[wanted].name}"
             )
-
-    def _forget(self, name: str) -> None:
-        with contextlib.suppress(OSError):
-            (self._home.path / "run" / f"{name}.lock").unlink()

@@ -50,8 +50,6 @@ FULL_SIZED_VIEWERS = 4
 
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
 SAVED_USER_SIDE_KEY = "side last used"
-# The name held by the one command of a home whose whole copies keep their ring slots across restarts.
-LASTING_SLOTS_CLAIM = "slots"
 COPY_LABEL_SIZE = 16
 
 
@@ -124,6 +122,10 @@ class UserNode:
             )
             self._remember_side(side)
         return self._circuits[side]
+
+    @property
+    def seed_guards(self) -> SeedGuards:
+        return self._seed_guards
 
     def keep_guards_only_for(self, sides: list[Side], now: float, *, public: bool = False) -> None:
         """Fetches the consensus only from the guards of `sides`, and closes idle links to the other guards.
@@ -382,12 +384,12 @@ class UserNode:
         )
 
     def _is_own_key(self, descriptor: SeederDescriptor) -> bool:
-        """Whether a seeder's key belongs to this node, or to another process with the same home folder."""
+        """Whether a seeder's key belongs to this home, or to a copy of it."""
         slots = [0, *(slot for _, slot in self._listeners)]
         return any(is_own_descriptor(descriptor, self._seeder_secret(slot)) for slot in slots)
 
     def _copy_label(self, source: PieceSource, pieces: int) -> bytes:
-        """Returns what gives a stored copy its own ring slots, although other processes have the same secret.
+        """Returns what gives a stored copy its own ring slots, although a copied home has the same secret.
 
         Two seeders with one label overwrite each other's announcements. A whole copy keeps its label when it
         is restarted, and so replaces its old announcements. A partial copy gets a new one each time, so that
@@ -395,21 +397,7 @@ class UserNode:
         """
         if pieces.bit_count() < source.manifest.piece_count:
             return self.host.random.randbytes(COPY_LABEL_SIZE)
-        return self._process_label + _place_of(source)
-
-    @cached_property
-    def _process_label(self) -> bytes:
-        """The part of a whole copy's label that differs if another command of this home is already seeding.
-
-        That command may have the same path. If it is a large archive, it would not replace our announcement
-        for an hour or more after we had left.
-        """
-        others = self.host.other_commands
-        others.hold([LASTING_SLOTS_CLAIM])
-        if not others.hold_any([LASTING_SLOTS_CLAIM]):
-            return self.host.instance_id
-        others.release([LASTING_SLOTS_CLAIM])
-        return self.host.random.randbytes(COPY_LABEL_SIZE)
+        return self.host.instance_id + _place_of(source)
 
     def _seed(
         self,

@@ -14,9 +14,10 @@ small network has few others.
 """
 
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Any
 
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient, PathSelector
@@ -32,9 +33,8 @@ GUARD_CLAIM_LINGER_S = 60.0
 DOWNLOAD_HEAD_START_S = 20.0
 # Seeding takes the last unused `seed` relay once its other guards have failed for longer than a restart.
 LAST_RELAY_TAKEN_AFTER_S = 60.0
-
-# The name held by each command that offers a whole copy, which must stay reachable if its guards fail.
-RESERVES_CLAIM = "reserves"
+# After a takeover, a download has this long to resume before its earlier rendezvous points are free again.
+RESUMPTION_PATIENCE_S = 20.0
 
 SEEDING_WAITS_MESSAGE = (
     "the network has so few seed relays that a download in this home meets a public seeder at all of yours."
@@ -46,8 +46,8 @@ LAST_RELAY_KEPT_MESSAGE = (
     " seed relay"
 )
 UNWRITABLE_HOME_MESSAGE = (
-    "the file claims.lock in Lanternfish's home cannot be made or locked, so relays cannot be reserved. Free"
-    " some space on that disk, or make the folder writable"
+    "Lanternfish's home cannot record which relays it seeds through. Free some space on that disk, or make"
+    " the folder writable"
 )
 DOWNLOAD_WAITS_MESSAGE = (
     "this home has seeded through every seed relay of the network, so a public seeder cannot be met without"
@@ -69,7 +69,7 @@ class _Transfer:
 
 
 class SeedGuards:
-    """Decides which `seed` relays one command may use as seeding guards, and which as rendezvous points."""
+    """Decides which `seed` relays a node may use as seeding guards, and which as rendezvous points."""
 
     def __init__(
         self,
@@ -90,9 +90,10 @@ class SeedGuards:
         self.is_seeding = False
         self.is_hidden = True
         self.may_download = False  # Whether a download could begin at any time, as in a mirror.
-        self.has_seeded = False  # Whether the home had ever seeded when the command began.
+        self.has_seeded = False  # Whether the home had ever seeded when the node began.
         self.download_waits = False  # Whether the latest search found no rendezvous point that works.
-        self._download_wait_message = DOWNLOAD_WAITS_MESSAGE
+        self.download_wait_reason = DOWNLOAD_WAITS_MESSAGE  # For the user.
+        self.seeding_wait_reason = SEEDING_WAITS_MESSAGE  # Says why every guard is refused.
         self._host = host
         self._links = links
         self._directory_client = directory_client
@@ -100,12 +101,13 @@ class SeedGuards:
         self._has_whole_copy = has_whole_copy
         self._close_idle_connections = close_idle_connections
         self._kept_free_since = math.inf  # The time since which seeding has needed the last unused relay.
-        self._keeps_reserves = False
-        self._claims = RelayClaims(host, directory_client.network.testing)
+        self._claims = RelayClaims(directory_client.network.testing)
         # The claimed guards, and the time at which each was last chosen, by id and addresses.
         self._guards: dict[Hashable, tuple[Relay, float]] = {}
         self._refused: list[Relay] = []  # The guards that were refused since the latest review.
         self._transfers: dict[Hashable, _Transfer] = {}
+        self._inherited: dict[Hashable, Sequence[bytes]] = {}  # See `inherit_points`.
+        self._inherited_at = -math.inf
         self._timer = host.timer(self._review)
 
     @cached_property
@@ -120,9 +122,19 @@ class SeedGuards:
         return [guard for guard, _ in self._guards.values()]
 
     @property
-    def seeding_wait_reason(self) -> str:
-        """A message for the user that says why every guard is refused."""
-        return SEEDING_WAITS_MESSAGE if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
+    def points(self) -> dict[Hashable, list[bytes]]:
+        """The ids of the relays at which each unfinished download has met public seeders."""
+        points = {collection: [*ids] for collection, ids in self._inherited.items()}
+        for collection, transfer in self._transfers.items():
+            points.setdefault(collection, []).extend(one.id for one in transfer.points)
+        return points
+
+    def inherit_points(self, points: Mapping[Any, Sequence[bytes]], now: float) -> None:
+        """Keeps seeding away from the `points` of the home's last node, while their downloads go on here."""
+        for collection, ids in points.items():
+            self._inherited[collection] = sorted({*ids, *self._inherited.get(collection, ())})
+            self._inherited_at = now
+            self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
 
     @property
     def last_relay_wait_reason(self) -> str | None:
@@ -132,23 +144,17 @@ class SeedGuards:
         is_kept = any(map(self._is_last_unused, self.paths.guards.not_known_to_fail))
         return LAST_RELAY_KEPT_MESSAGE if is_kept else None
 
-    @property
-    def download_wait_reason(self) -> str:
-        """A message for the user that says why `download_waits`."""
-        return self._download_wait_message if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
-
     def choose_rendezvous_point(self, downloading: PathSelector, now: float) -> Relay | None:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
         if self.is_seeding:
             self.paths.refresh_guards(now)
-        self._share_need_for_reserves()
         sample = self.paths.sampled_guards(now)
         point = self._draw_unclaimed(downloading, self._avoided(), now)
         if point is None or downloading.has_failed_recently(point, now):
             point = self._draw_unclaimed(downloading, self._barred(), now)
         is_failing = bool(point and downloading.has_failed_recently(point, now) and self._barred())
         self.download_waits = is_failing or (point is None and bool(sample))
-        self._download_wait_message = FREE_RELAYS_FAIL_MESSAGE if is_failing else DOWNLOAD_WAITS_MESSAGE
+        self.download_wait_reason = FREE_RELAYS_FAIL_MESSAGE if is_failing else DOWNLOAD_WAITS_MESSAGE
         return point
 
     def is_avoided(self, relay: Relay) -> bool:
@@ -162,7 +168,7 @@ class SeedGuards:
     def claim_rendezvous_point(self, circuit: Circuit, collection: Hashable, now: float) -> bool:
         """Keeps the home from seeding through a circuit's last hop until the collection has been fetched.
 
-        Returns False if the home already seeds through that relay. Otherwise `is_avoided` is now up to date.
+        Returns False if the home already seeds through that relay.
         """
         point, transfer = circuit.path[-1], self._transfers.setdefault(collection, _Transfer())
         self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
@@ -170,15 +176,12 @@ class SeedGuards:
             if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT):
                 return False
             transfer.points.append(point)
-            self._share_need_for_reserves()
-            # Another command may have used the relay and ended. After the claim, none can begin to.
-            related = (one for one in self.paths.sampled_guards(now) if self.paths.is_related(point, [one]))
-            self.paths.reload_guard_use(next(related, point))
         transfer.circuits.append(circuit)
         return True
 
     def _avoided(self) -> list[Relay]:
-        return [*self.paths.sample[: None if self._keeps_reserves else 1], *self.paths.used_guards]
+        keeps_reserves = self.is_hidden and self._has_whole_copy()
+        return [*self.paths.sample[: None if keeps_reserves else 1], *self.paths.used_guards]
 
     def _barred(self) -> list[Relay]:
         """Returns the guards that have, or may have, seen the home's address.
@@ -195,14 +198,7 @@ class SeedGuards:
         relays = listed.relays if (listed := self._directory_client.current) else ()
         return any(relay.side is Side.SEED and not self.paths.is_related(relay, taken) for relay in relays)
 
-    def _share_need_for_reserves(self) -> None:
-        others, is_needed = self._host.other_commands, self.is_hidden and self._has_whole_copy()
-        (others.hold if is_needed else others.release)([RESERVES_CLAIM])
-        self._keeps_reserves = is_needed or others.hold_any([RESERVES_CLAIM])
-
     def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
-        if not self._claims.can_be_shown():
-            return None
         while point := downloading.pick_relay(now, side=Side.SEED, avoid=avoid):
             if not self._claims.is_claimed(point, RelayUse.SEEDING_GUARD):
                 break
@@ -220,16 +216,22 @@ class SeedGuards:
                 self._refused.append(guard)
                 return False
             self._kept_free_since = math.inf
-            self._share_need_for_reserves()
         self._guards[_place(guard)] = guard, now
         return True
 
     def _take(self, guard: Relay) -> bool:
-        """Claims a guard and records its use. Only the one that downloads always avoid may go unrecorded."""
+        """Claims a guard and records its use, so that the home's later nodes keep downloads away from it."""
+        if self._host.is_onlooker:
+            return guard in self.paths.used_guards
+        self.seeding_wait_reason = SEEDING_WAITS_MESSAGE
+        inherited = (self.paths.reachable_relay_by_id(id) for ids in self._inherited.values() for id in ids)
+        if self.paths.is_related(guard, [*filter(None, inherited)]):
+            return False
         if not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
             return False
-        if self.paths.record_guard_use(guard) or guard in self.paths.sample[:1]:
+        if self.paths.record_guard_use(guard):
             return True
+        self.seeding_wait_reason = UNWRITABLE_HOME_MESSAGE
         self._claims.release(guard, RelayUse.SEEDING_GUARD)
         return False
 
@@ -272,8 +274,8 @@ class SeedGuards:
         self._refused.clear()
         if self._has_working_guard():
             self._kept_free_since = math.inf
-        self._share_need_for_reserves()
-        self._claims.can_be_shown()  # This also shows the claims again if their file has been deleted.
+        if now > self._inherited_at + RESUMPTION_PATIENCE_S:
+            self._inherited = {one: ids for one, ids in self._inherited.items() if self._is_downloading(one)}
         for collection, transfer in list(self._transfers.items()):
             transfer.circuits = [circuit for circuit in transfer.circuits if not circuit.closed]
             if not transfer.circuits and not self._is_downloading(collection):
@@ -284,7 +286,7 @@ class SeedGuards:
         for guard in unused:
             if self._links.close_if_unused(guard.address, guard.key, now):
                 self._claims.release(self._guards.pop(_place(guard))[0], RelayUse.SEEDING_GUARD)
-        if self._guards or self._transfers:
+        if self._guards or self._transfers or self._inherited:
             self._timer.set(now + CLAIM_REVIEW_INTERVAL_S)
 
 

@@ -1,7 +1,8 @@
 """The private local socket on which a running command serves API requests (docs/api.md).
 
-A connection carries one line of JSON as the request, and one line or a stream of events as the reply. The
-sockets are in the home's `run` folder, and file permissions are the only access control.
+A connection carries one line of JSON as the request, and one line or a stream of events as the reply. It
+may instead become a `Conversation`. The sockets are in the home's `run` folder, and file permissions are the
+only access control.
 """
 
 import contextlib
@@ -11,9 +12,10 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
-from typing import Any
+from queue import SimpleQueue
+from typing import Any, Self
 
 from lanternfish import system
 from lanternfish.runtime.errors import (
@@ -40,15 +42,30 @@ ACCEPT_RETRY_AFTER_S = 0.1
 SOCKET_CHECK_INTERVAL_S = 1
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 5
+CONVERSATION_TIMEOUT_S = 30 * 24 * 3600  # Either end may be suspended, so in effect there is no limit.
+NODE_SOCKET_NAME = "node"
+NODE_SILENT_AFTER_S = 5.0
+NODE_IS_SILENT_CAUSE = (
+    "another command runs this home's node, and does not answer. If you have suspended one, resume it or end"
+    " it"
+)
 
 
 def daemon_socket_path(home: Home) -> Path:
     return home.path / "run" / "daemon.sock"
 
 
+def node_socket_path(home: Home) -> Path:
+    return home.path / "run" / f"{NODE_SOCKET_NAME}.sock"
+
+
 def is_daemon_listening(home: Home) -> bool:
+    return _is_listening(daemon_socket_path(home))
+
+
+def _is_listening(path: Path) -> bool:
     with contextlib.suppress(OSError):
-        connect_control_channel(daemon_socket_path(home), STATUS_TIMEOUT_S).close()
+        connect_control_channel(path, STATUS_TIMEOUT_S).close()
         return True
     return False
 
@@ -56,14 +73,14 @@ def is_daemon_listening(home: Home) -> bool:
 class ControlServer:
     """Serves API requests on a command's control socket.
 
-    Each connection has a thread, which calls `answer`.
+    Each connection has a thread, which calls `answer`. If that returns a function, it gets the connection.
     """
 
     def __init__(self, home: Home, name: str, answer: RequestHandler) -> None:
         self._answer = answer
         self._connection_slots = threading.Semaphore(MAX_CONTROL_CONNECTIONS)
         self._streams = threading.Semaphore(MAX_EVENT_STREAMS)
-        self._closed = False
+        self._closed = threading.Event()
         self._path = home.ensure_folder("run") / f"{name}.sock"
         self._folder = self._path.parent.stat()
         self._replacing = threading.Lock()
@@ -79,13 +96,14 @@ class ControlServer:
                 " Name a home on another disk, with --home. Collections may stay on this one."
             ) from None
         threading.Thread(target=self._accept, daemon=True).start()
-        if self._path == daemon_socket_path(home):
+        if self._path in (daemon_socket_path(home), node_socket_path(home)):
             is_deleted = self._held.enter_context(system.watch_for_deletion(self._path.parent))
-            threading.Thread(target=self._stay_reachable, args=(home, is_deleted), daemon=True).start()
+            threading.Thread(target=self._stay_reachable, args=(is_deleted,), daemon=True).start()
 
     def close(self) -> None:
         with self._replacing:
-            self._closed = True
+            self._closed.set()
+        self._answer = _refuse_as_closed  # The server's threads must not keep a node in memory.
         if self._is_in_own_folder():
             self._path.unlink(missing_ok=True)
         self._held.close()
@@ -107,29 +125,29 @@ class ControlServer:
             self._listener, self._identity = listener, _identity(self._path)
             undo.pop_all()
 
-    def _stay_reachable(self, home: Home, is_deleted: Callable[[], bool]) -> None:
+    def _stay_reachable(self, is_deleted: Callable[[], bool]) -> None:
         """Listens anew if the socket's file has been replaced, as by a backup copied over the home.
 
-        A new folder at the same path belongs to another home, whose lock this daemon does not hold. Once its
+        A new folder at the same path belongs to another home, whose lock this process does not hold. Once its
         own folder has been deleted, nobody could ever reach it again, so it stops.
         """
-        while not self._closed:
-            time.sleep(SOCKET_CHECK_INTERVAL_S)
-            with contextlib.suppress(OSError):
-                if is_deleted() and not self._closed:
-                    log.warning("Stopping, since %s has been deleted. Start it again.", self._path.parent)
+        while not self._closed.wait(SOCKET_CHECK_INTERVAL_S):
+            with contextlib.suppress(OSError, Refused):
+                if is_deleted() and not self._closed.is_set():
+                    if self._path.stem != NODE_SOCKET_NAME:  # A command begins again by itself.
+                        log.warning("Stopping, since %s has been deleted. Start it again.", self._path.parent)
                     self._answer("stop", {})
                     return
                 is_own = self._is_in_own_folder()
-                if is_own and _identity(self._path) != self._identity and not is_daemon_listening(home):
+                if is_own and _identity(self._path) != self._identity and not _is_listening(self._path):
                     with self._replacing:
-                        if not self._closed:
+                        if not self._closed.is_set():
                             unreachable = self._listener
                             self._listen()
                             unreachable.close()
 
     def _accept(self) -> None:
-        while self._connection_slots.acquire() and not self._closed:
+        while self._connection_slots.acquire() and not self._closed.is_set():
             try:
                 channel = self._listener.accept(REQUEST_TIMEOUT_S)
                 threading.Thread(target=self._serve_connection, args=(channel,), daemon=True).start()
@@ -142,7 +160,12 @@ class ControlServer:
         try:
             with contextlib.suppress(OSError), contextlib.closing(channel):
                 reply = self._reply(channel.receive(MAX_REQUEST_BYTES))
-                if not isinstance(stream := reply.get("result"), Generator):
+                if callable(stream := reply.get("result")):
+                    place.release()
+                    place = threading.Semaphore()
+                    stream(channel)
+                    return
+                if not isinstance(stream, Generator):
                     channel.send(_line(reply))
                     return
                 if self._streams.acquire(blocking=False):
@@ -161,9 +184,68 @@ class ControlServer:
             case {"method": str(method)} if isinstance(params := request.get("params", {}), dict):
                 try:
                     return {"result": self._answer(method, params)}
+                except ConnectionAbortedError:
+                    raise  # The caller sees what it would have seen a moment later.
                 except Exception as error:
-                    return _refusal(error)
+                    return refusal_of(error)
         return {"error": 'Send one line of JSON, such as {"method": "status", "params": {}}.'}
+
+
+class Conversation:
+    """A connection on which either end sends messages at any time. `send` never blocks, even in a signal."""
+
+    def __init__(self, channel: ControlChannel) -> None:
+        channel.set_timeout(CONVERSATION_TIMEOUT_S)
+        self.abort = channel.shut_down
+        self._channel = channel
+        self._unsent: SimpleQueue[dict[str, Any] | None] = SimpleQueue()
+        self._writer = threading.Thread(target=self._write, daemon=True)
+        self._writer.start()
+
+    @classmethod
+    @contextlib.contextmanager
+    def begin(cls, path: Path) -> Iterator[Self]:
+        with contextlib.closing(connect_control_channel(path, 1)) as channel, cls(channel) as conversation:
+            conversation.send({"method": "attach"})
+            yield conversation
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.end()
+        self._writer.join(STATUS_TIMEOUT_S)
+        self.abort()
+        self._writer.join()
+
+    def send(self, message: dict[str, Any]) -> None:
+        self._unsent.put(message)
+
+    def end(self) -> None:
+        """Ends the conversation, once everything has been sent."""
+        self._unsent.put(None)
+
+    @property
+    def is_behind(self) -> bool:
+        return not self._unsent.empty()
+
+    def messages(self) -> Iterator[dict[str, Any]]:
+        while (line := self._channel.receive(sys.maxsize)).endswith(b"\n"):
+            yield json.loads(line)
+
+    def _write(self) -> None:
+        import msgspec  # A relay has no use for it.
+
+        try:
+            with contextlib.suppress(OSError):
+                while (message := self._unsent.get()) is not None:
+                    self._channel.send(_line(msgspec.to_builtins(message)))
+        finally:
+            self.abort()
+
+
+def _refuse_as_closed(method: str, params: dict[str, Any]) -> Any:
+    raise ConnectionAbortedError
 
 
 def _identity(path: Path) -> tuple[int, int] | None:
@@ -172,7 +254,7 @@ def _identity(path: Path) -> tuple[int, int] | None:
     return None
 
 
-def _refusal(error: Exception) -> dict[str, Any]:
+def refusal_of(error: Exception) -> dict[str, Any]:
     if isinstance(error, Refused):
         return error.to_json()
     reason = describe_os_error(error) if isinstance(error, OSError) else describe_unexpected_error(error)
@@ -195,7 +277,7 @@ def _send_stream(stream: Generator[Any, None, None], channel: ControlChannel, ma
         except OSError:
             raise
         except Exception as error:
-            channel.send(_line(_refusal(error)))
+            channel.send(_line(refusal_of(error)))
 
 
 def call_streaming_api_method(
@@ -231,14 +313,17 @@ def call_api_method(
 
 def running_command_statuses(home: Home) -> list[dict[str, Any]]:
     """Returns the status of every Lanternfish command that is running with the given home folder."""
-    found = []
+    found: list[dict[str, Any]] = []
     for path in sorted((home.path / "run").glob("*.sock")):
         try:
-            found.append(call_api_method(path, "status", timeout=STATUS_TIMEOUT_S))
+            answer = call_api_method(path, "status", timeout=STATUS_TIMEOUT_S)
+            sessions = answer.pop("sessions", [{}])
+            found += (answer | session for session in sessions)
         except ConnectionRefusedError:
             path.unlink(missing_ok=True)  # The socket file was left behind by a process that was killed.
         except (TimeoutError, BlockingIOError):
-            found.append({"command": path.stem.partition("-")[0], "answering": False})
+            if path.stem != NODE_SOCKET_NAME or not any(one["command"] == "daemon" for one in found):
+                found.append({"command": path.stem.partition("-")[0], "answering": False})
         except (FileNotFoundError, ConnectionError):
             pass  # The command exited while it was being queried.
     return found

@@ -17,12 +17,12 @@ from importlib import import_module
 from queue import SimpleQueue
 from random import SystemRandom
 from time import sleep, time
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from lanternfish import system
 from lanternfish.host import UNSYNCED_VALUE_KEY, Event, Host, Node, Timer, no_op_callback
+from lanternfish.runtime.former_guards import FormerGuards
 from lanternfish.runtime.interpreter_lock import share_interpreter_lock
-from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.runtime.pauses import (
     LOOP_STEP_WRITING_EVENTS,
     LoopPauseLog,
@@ -55,17 +55,16 @@ FULL_GC_INTERVAL_S = 60.0
 class EventLoopDriver:
     """The event loop that feeds a node datagrams and timers, and performs the I/O that the node requests."""
 
-    def __init__(self, udp: UdpSockets, saved_state: SavedState, *, may_stay_offline: bool = False) -> None:
-        """For a node that `may_stay_offline`, nothing is added to the home before `go_online`."""
+    def __init__(self, udp: UdpSockets, saved_state: SavedState) -> None:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
         self.host.instance_id = system.folder_instance_id(saved_state.folder)
-        self._other_commands = OtherCommandsInHome(saved_state, makes_file=not may_stay_offline)
-        self.host.other_commands = self._other_commands
+        self.host.write_through, former = saved_state.save_at_once, FormerGuards(saved_state.folder)
+        self.host.former_guards, self.host.note_former_guard = former.read(), former.add
         # Callbacks that each receive every event that the node reports.
         self.listeners: list[Callable[[Event, float], object]] = []
         self.pauses = LoopPauseLog(self.host)
-        self._saved_state, saved_state.unix_time = saved_state, time
+        self._saved_state = saved_state
         self._saving = False
         self._awaiting_next_save: list[Timer] = []
         self._save_timer = self.host.timer(self._save)
@@ -99,9 +98,6 @@ class EventLoopDriver:
     def streams(self, streams: "StreamCarrier") -> None:
         self._turns.streams = streams
 
-    def go_online(self) -> None:
-        self._other_commands.make_file()
-
     def call_soon_threadsafe(self, callback: LoopCallback) -> None:
         """Schedules `callback(now)` on the event loop. This is safe from any thread or signal handler."""
         self._posted.append(callback)
@@ -124,6 +120,15 @@ class EventLoopDriver:
         if isinstance(result, Exception):
             raise result
         return result[0]
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {
+            "load": round(self.host.load, 3),
+            "pauses": self.pauses.status(now),
+            "datagrams": {"sent": self.udp.sent, "received": self.udp.received},
+            "tcp": self.streams and self.streams.status(),
+            "drops": dict(self.host.drops),
+        }
 
     def stop(self, when: float) -> None:
         """Makes `run` return no later than `when`. Only the event loop's thread may call this."""
@@ -159,7 +164,6 @@ class EventLoopDriver:
         self.udp.close()
         if self.streams:
             self.streams.close()
-        self._other_commands.close()
         self._wakeup_reader.close()
         self._wakeup_writer.close()
 

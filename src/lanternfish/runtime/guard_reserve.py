@@ -5,9 +5,8 @@ is stored with the checksum of what the database had at the time. It counts whil
 or has lost its value.
 """
 
-import contextlib
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
 from lanternfish.runtime.reserve import DiskReserve
@@ -15,7 +14,6 @@ from lanternfish.wire.reader import Reader, length_prefixed
 
 # How the keys begin under which `directory/client` saves guards and lanes.
 GUARD_KEY_PREFIXES = "entries-", "lanes-", "adopted-", "unused-"
-LOCK_TIMEOUT_S = 10
 
 
 class GuardReserve:
@@ -26,16 +24,6 @@ class GuardReserve:
 
     def make_room(self) -> None:
         self._reserve.make_room(len(self._reserve.load()))
-
-    @contextlib.contextmanager
-    def locked(self) -> Iterator[bool]:
-        """Keeps other commands out, and yields whether that worked. Only then may `save` be called."""
-        with contextlib.ExitStack() as held:
-            try:
-                is_locked = bool(held.callback(self._reserve.lock(LOCK_TIMEOUT_S)))
-            except OSError:
-                is_locked = False
-            yield is_locked
 
     def missing_from(self, stored: Mapping[str, bytes]) -> dict[str, bytes]:
         """Returns the values that a database has lost, or was unable to take."""

@@ -14,7 +14,6 @@ stamp-*, stamp.spare*       empty files that tell this home from a copy of it (`
 exclusions.key              encrypts the record that is kept beside the home (`library/rollback.py`)
 exclusions.place            where that record was last kept
 exclusions.trusted          exists from a restore for which that record vouched, until a daemon starts
-claims.lock                 locks on its bytes show which relays each running command has claimed
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
 ROLE-usage.db*              the traffic in each month, and room for its total on a full disk
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
@@ -29,13 +28,13 @@ catalogue.key               a publisher's signing key
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
 catalogue.moving            the folder to which `rekey` is moving catalogue.key
 NAME.damaged-N              a file that was found damaged, and set aside
-run/                        a control socket for each running command, locks, and the daemon's temporary files
+run/                        control sockets, locks, and the daemon's temporary files
 """
 
 import contextlib
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from lanternfish import system
@@ -217,13 +216,13 @@ class Home:
         (self.path / name).unlink(missing_ok=True)
 
     @contextlib.contextmanager
-    def lock_role(self, role: str) -> Iterator[None]:
+    def lock_role(self, role: str, patience: float = 0) -> Iterator[None]:
         """Locks a role, such as relay, so that only one process runs it in this home folder.
 
         The operating system releases the lock however the process ends.
         """
         try:
-            unlock = system.lock_file(self.ensure_folder("run") / f"{role}.lock")
+            unlock = system.wait_for_file_lock(self.ensure_folder("run") / f"{role}.lock", patience)
         except BlockingIOError:
             raise Refused(
                 f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
@@ -232,6 +231,20 @@ class Home:
             yield
         finally:
             unlock()
+
+    def is_role_locked(self, role: str) -> bool:
+        try:
+            if (path := self.path / "run" / f"{role}.lock").exists():  # There may be no room to create it.
+                system.lock_file(path)()
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
+
+    def lock_for_node(self) -> Callable[[], None] | None:
+        """Takes the right to run the home's one node, and returns its release. None if another has it."""
+        with contextlib.suppress(BlockingIOError):
+            return system.lock_folder(self.ensure_folder("run"))
+        return None
 
     @contextlib.contextmanager
     def _draft(self, text: str) -> Iterator[Path]:

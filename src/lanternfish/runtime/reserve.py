@@ -7,7 +7,6 @@ a power cut during a write leaves the previous value.
 import contextlib
 import struct
 import zlib
-from collections.abc import Callable
 from pathlib import Path
 
 from lanternfish import system
@@ -37,11 +36,6 @@ class DiskReserve:
                         file.write(bytes(2 * (size + RESERVE_GROWTH_BYTES) - present))
                     system.fsync_path(path)
                     system.fsync_path(path.parent)
-
-    def lock(self, patience: float = 0) -> Callable[[], None]:
-        """Keeps other commands from writing until the returned function is called, or raises OSError."""
-        self._paths[0].stat()  # Locking would otherwise create the file.
-        return system.wait_for_file_lock(self._paths[0], patience)
 
     def load(self) -> bytes:
         """Returns the last value that was written whole, or an empty one."""

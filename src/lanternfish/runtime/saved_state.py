@@ -1,18 +1,16 @@
-"""The key-value state that a node keeps across restarts, in a SQLite file that processes may share."""
+"""The key-value state that a node keeps across restarts, in a SQLite file that only it writes."""
 
 import contextlib
 import logging
-import math
 import os
 import shutil
 import sqlite3
 import threading
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.directory.consensus import is_later_document
 from lanternfish.host import (
     MAX_REPLAY_PAGES_BYTES,
     REPLAY_PAGE_KEY_PREFIX,
@@ -53,11 +51,8 @@ class SavedState:
         self.folder = path.parent
         # Whether the disk refused the last consensus, and a restart may find an earlier one there.
         self.holds_outdated_consensus = False
-        self.unix_time: Callable[[], float] = lambda: math.inf  # The driver supplies the clock.
         self.unsynced = UnsyncedFile(path)
         self._path = path
-        # The checksum of each value as this process last read or wrote it.
-        self._seen: dict[str, int] = {}
         self._unsaved: dict[str, bytes] = {}
         # Protects the unsaved values. This lock is never held during disk I/O.
         self._noting = threading.Lock()
@@ -68,7 +63,7 @@ class SavedState:
         self._reserve = DiskReserve(path)
         self._replay_reserve = DiskReserve(path.with_name(f"{path.name}-replays"))
         self._guard_reserve = GuardReserve(path)
-        self._has_reserved_guards = False
+        self._has_guards = self._has_reserved_guards = False
 
     def load(self) -> dict[str, bytes]:
         """Loads every intact value, even from a damaged file.
@@ -94,7 +89,7 @@ class SavedState:
             values[RESERVE_CONSENSUS_KEY] = reserved
         if (unsynced := self.unsynced.load()) is not None:
             values[UNSYNCED_VALUE_KEY] = unsynced
-        self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
+        self._has_guards = any(key.startswith(GUARD_KEY_PREFIXES) for key in values)
         return values
 
     def _newer_replay_pages(self, saved: dict[str, bytes]) -> dict[str, bytes]:
@@ -174,15 +169,11 @@ class SavedState:
                 with contextlib.closing(self._connect()) as database, database:
                     if SAVED_ONION_KEYS_KEY in values:  # Connecting may just have set a file aside.
                         erase_quarantined_copies(self._path)
-                    rows = [
-                        (key, value, _crc(key.encode(), value))
-                        for key, value in values.items()
-                        if key != SAVED_CONSENSUS_KEY or not self._holds_later_consensus(database, value)
-                    ]
+                    rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
                     database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
-                self._seen.update((key, crc) for key, _, crc in rows)
                 self._failing = False
-                self._has_reserved_guards &= not any(key.startswith(GUARD_KEY_PREFIXES) for key in values)
+                if any(key.startswith(GUARD_KEY_PREFIXES) for key in values):
+                    self._has_guards, self._has_reserved_guards = True, False
                 # A relay that finds that file empty replaces its keys before it first saves any.
                 if SAVED_ONION_KEYS_KEY in values:
                     self.unsynced.forget_earlier_loss()
@@ -199,7 +190,7 @@ class SavedState:
             if consensus := values.get(SAVED_CONSENSUS_KEY):
                 if not self._failing:
                     self._reserve.make_room(len(consensus))
-                is_saved = not self._failing or self._save_in_reserve(consensus)
+                is_saved = not self._failing or self._reserve.save(consensus)
                 self.holds_outdated_consensus = not is_saved and self._may_hold_consensus()
             if pages := [each for each in values.items() if each[0].startswith(REPLAY_PAGE_KEY_PREFIX)]:
                 if self._failing:
@@ -209,33 +200,16 @@ class SavedState:
                     with contextlib.suppress(OSError):
                         if shutil.disk_usage(self.folder).free >= MIN_FREE_BYTES_FOR_REPLAY_RESERVE:
                             self._replay_reserve.make_room(MAX_REPLAY_PAGES_BYTES)
-            if not (self._failing or self._has_reserved_guards):
+            if self._has_guards and not (self._failing or self._has_reserved_guards):
                 self._reserve_guards()
             return not self._failing
 
     def _reserve_guards(self) -> None:
         """Copies the guards to their reserve, once there are any. Later changes go to both places."""
-        if any(key.startswith(GUARD_KEY_PREFIXES) for key in self._seen):
-            self._guard_reserve.make_room()
-            with self._guard_reserve.locked() as is_locked:
-                stored = self._read_intact()
-                values = stored | self._guard_reserve.missing_from(stored)
-                self._has_reserved_guards = is_locked and self._guard_reserve.save(values, stored)
-
-    def _save_in_reserve(self, ours: bytes) -> bool:
-        """Returns whether the reserve now holds this consensus, or another process's later one."""
-        with contextlib.ExitStack() as held:
-            try:
-                held.callback(self._reserve.lock())
-            except OSError:
-                return False
-            theirs, name = self._reserve.load(), RESERVE_CONSENSUS_KEY.encode()
-            is_unseen = _crc(name, theirs) != self._seen.get(RESERVE_CONSENSUS_KEY)
-            if is_unseen and is_later_document(theirs, ours, self.unix_time()):
-                return True
-            if is_saved := self._reserve.save(ours):
-                self._seen[RESERVE_CONSENSUS_KEY] = _crc(name, ours)
-            return is_saved
+        self._guard_reserve.make_room()
+        stored = self._read_intact()
+        values = stored | self._guard_reserve.missing_from(stored)
+        self._has_reserved_guards = self._guard_reserve.save(values, stored)
 
     def _may_hold_consensus(self) -> bool:
         values: dict[str, bytes] = {}
@@ -247,69 +221,36 @@ class SavedState:
             return True
         return SAVED_CONSENSUS_KEY in values or bool(self._reserve.load())
 
-    def _holds_later_consensus(self, database: sqlite3.Connection, ours: bytes) -> bool:
-        """Takes the write lock, and returns whether another process has saved a later consensus than ours."""
-        database.execute("BEGIN IMMEDIATE")
-        query = "SELECT value, crc FROM memory WHERE key = ?"
-        theirs, crc = database.execute(query, (SAVED_CONSENSUS_KEY,)).fetchone() or (None, None)
-        return (
-            isinstance(theirs, bytes)
-            and crc == _crc(SAVED_CONSENSUS_KEY.encode(), theirs) != self._seen.get(SAVED_CONSENSUS_KEY)
-            and is_later_document(theirs, ours, self.unix_time())
-        )
-
-    def compare_and_save(self, key: str, value: bytes) -> bytes | None:
-        """Saves one value, unless another process has changed it meanwhile.
-
-        Returns whichever value is now saved, or None if nothing can be written. This call blocks.
-        """
-        with self._saving, self._guard_reserve.locked() as has_reserve:
-            name = key.encode()
+    def save_at_once(self, key: str, value: bytes) -> bool:
+        """Saves one value, in the reserve if need be, and returns whether that worked. This call blocks."""
+        with self._saving:
+            new = {key: value}
             try:
                 with contextlib.closing(self._connect()) as database, database:
-                    database.execute("BEGIN IMMEDIATE")
-                    query = "SELECT value, crc FROM memory WHERE key = ?"
-                    theirs, crc = database.execute(query, (key,)).fetchone() or (b"", None)
-                    is_intact = isinstance(theirs, bytes) and crc == _crc(name, theirs)
-                    winner = self._winner(key, value, {key: theirs} if is_intact else {})
-                    database.execute(
-                        "REPLACE INTO memory VALUES (?, ?, ?)", (key, winner, _crc(name, winner))
-                    )
-                stored = {key: winner}
-                self._has_reserved_guards &= has_reserve and self._guard_reserve.save(stored, stored)
+                    row = key, value, _crc(key.encode(), value)
+                    database.execute("REPLACE INTO memory VALUES (?, ?, ?)", row)
+                if key.startswith(GUARD_KEY_PREFIXES):
+                    self._has_guards = True
+                    self._has_reserved_guards &= self._guard_reserve.save(new, new)
             except (*DATABASE_ERRORS, OSError):
-                winner = self._winner(key, value, stored := self._read_intact())
-                if not (has_reserve and self._guard_reserve.save({key: winner}, stored)):
-                    return None
-            self._seen[key] = _crc(name, winner)
+                if not self._guard_reserve.save(new, self._read_intact()):
+                    return False
             with self._noting:
                 self._unsaved.pop(key, None)
-            return winner
-
-    def _winner(self, key: str, ours: bytes, stored: dict[str, bytes]) -> bytes:
-        theirs = (stored | self._guard_reserve.missing_from(stored)).get(key)
-        return ours if theirs is None or _crc(key.encode(), theirs) == self._seen.get(key) else theirs
+            return True
 
     def _repair(self) -> None:
         """Replaces a damaged file, which stays in place until its intact values are safe in the new one."""
         if self._salvaged is None:
             return
-        # Another process may have repaired the file meanwhile, or written to it.
-        with contextlib.suppress(FileNotFoundError):
-            if not self._salvage(self._salvaged):
-                with self._draft(self._salvaged) as draft:
-                    if not self._salvage({}):
-                        replace_damaged_file(
-                            self._path,
-                            draft,
-                            "Its intact entries were kept, and the rest will be fetched or chosen again.",
-                        )
+        with contextlib.suppress(FileNotFoundError), self._draft(self._salvaged) as draft:
+            advice = "Its intact entries were kept, and the rest will be fetched or chosen again."
+            replace_damaged_file(self._path, draft, advice)
         if not self._path.exists():
             self._create(self._salvaged)
         self._salvaged = None
 
     def _create(self, values: dict[str, bytes]) -> None:
-        # Another process may create the file first.
         with self._draft(values) as draft, contextlib.suppress(FileExistsError):
             system.rename_exclusively(draft, self._path)
 
@@ -343,18 +284,28 @@ class SavedState:
             database.execute("PRAGMA synchronous = EXTRA")
             if not _has_checksums(database):
                 with database:
-                    # The write lock is taken first, because another process may be upgrading the table at the
-                    # same time.
                     database.execute("BEGIN IMMEDIATE")
                     database.execute(f"CREATE TABLE IF NOT EXISTS {_FIRST_TABLE}")
-                    if not _has_checksums(database):
-                        database.execute("ALTER TABLE memory ADD COLUMN crc INTEGER")
-                        database.create_function("crc", 2, _crc)
-                        database.execute("UPDATE memory SET crc = crc(CAST(key AS BLOB), value)")
+                    database.execute("ALTER TABLE memory ADD COLUMN crc INTEGER")
+                    database.create_function("crc", 2, _crc)
+                    database.execute("UPDATE memory SET crc = crc(CAST(key AS BLOB), value)")
         except DATABASE_ERRORS:
             database.close()
             raise
         return database
+
+
+class UnchangingState(SavedState):
+    """The saved state as an onlooker has it, who writes nothing and so needs no lock on the home."""
+
+    def _repair(self) -> None:
+        return
+
+    def queue_for_saving(self, values: dict[str, bytes]) -> None:
+        return
+
+    def save_at_once(self, key: str, value: bytes) -> bool:
+        return True
 
 
 def _read_without_first_page(content: bytes) -> dict[str, bytes]:

@@ -1,8 +1,7 @@
 """Counts the bytes sent and received in each calendar month (UTC), for users who have a data cap.
 
-Commands that run at the same time in one home folder add to one total, so they share one limit. Where there
-is a limit, the total is also copied to the saved state, so that damage to either file does not renew it,
-and goes to reserved room while the disk is full.
+Where there is a limit, the total is also copied to the saved state, so that damage to either file does not
+renew it, and goes to reserved room while the disk is full.
 """
 
 import calendar
@@ -27,11 +26,10 @@ MIN_QUOTA_CHECK_INTERVAL_S = 0.005  # Checks come up to this often as the limit 
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
 TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
 # It is saved sooner once the unsaved bytes are this fraction of what is left of the limit. Otherwise commands
-# that are killed, or that run at once, could each use all that is left. The same fraction of what this
+# that are killed could each use all that is left. The same fraction of what this
 # process has already saved applies too, so that what many crashes lose stays a fraction of the total.
 MAX_UNSAVED_FRACTION = 0.01
 SAVED_TRAFFIC_KEY = "traffic"
-RESERVE_LOCK_TIMEOUT_S = 2
 _MONTH_SIZE = 4
 
 # SQLite does not notice a flipped bit in a number. A trigger therefore keeps each total's complement.
@@ -62,7 +60,7 @@ class TrafficMeter:
         self._reserve = DiskReserve(self._path)
         now = driver.now()
         self._month = self._month_at(now)
-        # This month's bytes in the database, which is the total of all processes that use this home folder.
+        # This month's bytes in the database, including those of the home's earlier nodes.
         copied = max(self._copied_total(), _total_in(self._reserve.load(), self._month))
         self._recorded = self._record(self._month, 0, copied)[0] or max(
             _read(self._path, self._month) or 0, copied
@@ -112,12 +110,9 @@ class TrafficMeter:
             if self.limit is not None:
                 self._reserve.make_room(len(_copy_of(month, total)))
             return total, True
-        with contextlib.suppress(OSError), contextlib.ExitStack() as locked:
-            locked.callback(self._reserve.lock(RESERVE_LOCK_TIMEOUT_S))
-            before = max(_total_in(self._reserve.load(), month), _read(self._path, month) or 0)
-            if self._reserve.save(_copy_of(month, total := max(before + size, at_least))):
-                return total, False
-        return None, False
+        before = max(_total_in(self._reserve.load(), month), _read(self._path, month) or 0)
+        total = max(before + size, at_least)
+        return total if self._reserve.save(_copy_of(month, total)) else None, False
 
     def _copied_total(self) -> int:
         return _total_in(self._driver.host.load_saved_value(SAVED_TRAFFIC_KEY) or b"", self._month)
@@ -137,6 +132,10 @@ class TrafficMeter:
                 self._month, self._recorded, self._save_at = month, 0, now
             if now >= self._save_at or self._has_much_unsaved():
                 self._save(now)
+        self.set_limit(self.limit, now)
+
+    def set_limit(self, limit: int | None, now: float) -> None:
+        self.limit = limit
         if (spent := self.limit is not None and self.bytes_used_this_month >= self.limit) != self.spent:
             self.spent = spent
             self._on_change(now)

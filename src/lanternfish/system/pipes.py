@@ -35,6 +35,7 @@ class ControlChannel:
         self._handle = handle
         self._timeout = timeout
         self._unread = bytearray()
+        self._is_shut = False
 
     def send(self, line: bytes) -> None:
         self._finish(_winapi.WriteFile(self._handle, line, overlapped=True)[0])
@@ -51,10 +52,22 @@ class ControlChannel:
         line, end, self._unread = unread.partition(b"\n")
         return bytes(line + end)
 
+    def set_timeout(self, timeout: float) -> None:
+        self._timeout = timeout
+
+    def shut_down(self) -> None:
+        """Ends any other thread's `send` or `receive`, and all later ones."""
+        self._is_shut = True
+        with contextlib.suppress(OSError):
+            win32.CancelIoEx(self._handle, None)
+
     def close(self) -> None:
         _winapi.CloseHandle(self._handle)
 
     def _finish(self, operation: Any) -> None:
+        if self._is_shut:
+            _cancel(operation)
+            raise BrokenPipeError("the control pipe has been shut down")
         if _winapi.WaitForSingleObject(operation.event, int(1000 * self._timeout)) == _winapi.WAIT_TIMEOUT:
             _cancel(operation)
             raise TimeoutError("the control pipe timed out")

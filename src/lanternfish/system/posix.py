@@ -16,7 +16,9 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
+
+from lanternfish.system.forks import keep_from_children
 
 assert sys.platform != "win32"
 
@@ -291,15 +293,27 @@ def lock_file(path: Path) -> Callable[[], None]:
     with contextlib.ExitStack() as held:
         file = held.enter_context(open(path, "ab"))
         give_to_owner_of(path.parent, path)
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
-            if error.errno not in {*_UNSUPPORTED, errno.ENOLCK}:
-                raise
-            raise OSError(errno.ENOTSUP, "its disk cannot lock files", str(path)) from error
-        if not os.fstat(file.fileno()).st_nlink:
-            raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
+        _lock_exclusively(file.fileno(), path)
         return held.pop_all().close
+
+
+def lock_folder(path: Path) -> Callable[[], None]:
+    """Like `lock_file`, but needs no room, and outlasts the replacement of every file in the folder."""
+    with contextlib.ExitStack() as held:
+        _lock_exclusively(descriptor := held.enter_context(_opened(path.resolve(), os.O_RDONLY)), path)
+        held.callback(keep_from_children(descriptor))
+        return held.pop_all().close
+
+
+def _lock_exclusively(descriptor: int, path: Path) -> None:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        if error.errno not in {*_UNSUPPORTED, errno.ENOLCK}:
+            raise
+        raise OSError(errno.ENOTSUP, "its disk cannot lock files", str(path)) from error
+    if not os.fstat(descriptor).st_nlink:
+        raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
 
 
 def hold_file(path: Path) -> Callable[[], None]:
@@ -325,25 +339,6 @@ def watch_for_deletion(folder: Path) -> Iterator[Callable[[], bool]]:
         yield lambda: os.fstat(descriptor).st_nlink == 0
     finally:
         os.close(descriptor)
-
-
-def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
-    """Locks a name within an open file, until the returned function is called or the file is closed.
-
-    Any number of open files may lock the same name. The lock is on a byte that the name determines, and need
-    not be within the file's length.
-    """
-
-    def set_lock(kind: int) -> None:
-        _lock_byte(file.fileno(), _F_OFD_SETLK, kind, _offset_for(name))
-
-    set_lock(fcntl.F_RDLCK)
-    return lambda: set_lock(fcntl.F_UNLCK)
-
-
-def is_name_locked(file: BinaryIO, name: bytes) -> bool:
-    """Whether `lock_name` has locked a name through another opening of the file, in any process."""
-    return _lock_byte(file.fileno(), _F_OFD_GETLK, fcntl.F_WRLCK, _offset_for(name))["type"] != fcntl.F_UNLCK
 
 
 def mark_path(path: Path, name: bytes) -> Callable[[], None]:

@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from lanternfish.system.forks import keep_from_children
+
 # A Unix socket's path is limited to 108 bytes on Linux, and to 104 on macOS.
 MAX_UNIX_SOCKET_PATH_BYTES = 100
 
@@ -116,6 +118,7 @@ else:
             self._socket = sock
             sock.settimeout(timeout)
             self._lines = sock.makefile("rb")
+            self._forget = keep_from_children(sock.fileno())
 
         def send(self, line: bytes) -> None:
             self._socket.sendall(line)
@@ -123,7 +126,16 @@ else:
         def receive(self, max_bytes: int) -> bytes:
             return self._lines.readline(max_bytes)
 
+        def set_timeout(self, timeout: float) -> None:
+            self._socket.settimeout(timeout)
+
+        def shut_down(self) -> None:
+            """Ends the connection, and so any other thread's `send` or `receive`."""
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+
         def close(self) -> None:
+            self._forget()
             self._lines.close()
             self._socket.close()
 
@@ -140,6 +152,7 @@ else:
                 path.chmod(0o600)
                 self._socket.listen()
                 undo.pop_all()
+            self._forget = keep_from_children(self._socket.fileno())
 
         def accept(self, timeout: float) -> ControlChannel:
             return ControlChannel(self._socket.accept()[0], timeout)
@@ -148,6 +161,7 @@ else:
             with contextlib.suppress(OSError):
                 # The shutdown wakes any thread that is blocked in `accept`.
                 self._socket.shutdown(socket.SHUT_RDWR)
+            self._forget()
             self._socket.close()
 
     def connect_control_channel(path: Path, timeout: float) -> ControlChannel:

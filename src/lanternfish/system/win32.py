@@ -3,20 +3,18 @@
 import contextlib
 import ctypes
 import functools
-import msvcrt
 import re
 import sys
 from collections.abc import Callable, Iterator
 from ctypes import byref, c_size_t
 from ctypes.wintypes import BOOL, DWORD, HANDLE, LARGE_INTEGER, LPCWSTR, LPVOID, LPWSTR
-from typing import Any, BinaryIO
+from typing import Any
 
 assert sys.platform == "win32"
 
 _INVALID_HANDLE = HANDLE(-1).value
 _THIS_PROCESS = HANDLE(-1)
 _TOKEN_QUERY, _TOKEN_USER = 8, 1
-_LOCK_WITHOUT_WAITING, _LOCK_EXCLUSIVELY = 1, 2
 _PROCESS_POWER_THROTTLING, _THROTTLING_VERSION, _IGNORE_TIMER_RESOLUTION = 4, 1, 4
 _SDDL_REVISION = 1
 _OWNER, _DACL, _PROTECTED_DACL = 1, 4, 0x80000000
@@ -52,8 +50,6 @@ SetFilePointerEx = _bind(_kernel.SetFilePointerEx, HANDLE, LARGE_INTEGER, LPVOID
 WriteFile = _bind(_kernel.WriteFile, HANDLE, LPVOID, DWORD, LPVOID, LPVOID)
 
 _GetProcessMemoryInfo = _bind(_kernel.K32GetProcessMemoryInfo, HANDLE, LPVOID, DWORD)
-_LockFileEx = _bind(_kernel.LockFileEx, HANDLE, DWORD, DWORD, DWORD, DWORD, LPVOID)
-_UnlockFileEx = _bind(_kernel.UnlockFileEx, HANDLE, DWORD, DWORD, DWORD, LPVOID)
 _OpenProcessToken = _bind(_security.OpenProcessToken, HANDLE, DWORD, LPVOID)
 _GetTokenInformation = _bind(_security.GetTokenInformation, HANDLE, DWORD, LPVOID, DWORD, LPVOID)
 _GetFileSecurity = _bind(_security.GetFileSecurityW, LPCWSTR, DWORD, LPVOID, DWORD, LPVOID)
@@ -74,10 +70,6 @@ class SecurityAttributes(ctypes.Structure):
     _fields_ = (("length", DWORD), ("descriptor", LPVOID), ("inherit_handle", BOOL))
 
 
-class _Overlapped(ctypes.Structure):
-    _fields_ = (("internal", c_size_t * 2), ("offset", ctypes.c_uint64), ("event", HANDLE))
-
-
 class _MemoryCounters(ctypes.Structure):
     _fields_ = (
         ("length", DWORD),
@@ -94,13 +86,6 @@ def closing_handle(handle: Any) -> Iterator[Any]:
         yield handle
     finally:
         CloseHandle(handle)
-
-
-def lock_range(file: BinaryIO, offset: int, length: int, *, exclusive: bool) -> Callable[[], None]:
-    """Locks some bytes of a file without waiting, and returns the function that unlocks them."""
-    handle, start = msvcrt.get_osfhandle(file.fileno()), _Overlapped(offset=offset)
-    _LockFileEx(handle, _LOCK_WITHOUT_WAITING | _LOCK_EXCLUSIVELY * exclusive, 0, length, 0, byref(start))
-    return lambda: _UnlockFileEx(handle, 0, length, 0, byref(start))
 
 
 def keep_timer_resolution() -> None:

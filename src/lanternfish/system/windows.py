@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from ctypes import byref
 from ctypes.wintypes import DWORD
 from pathlib import Path
-from typing import Any, BinaryIO, TypeVar
+from typing import Any, TypeVar
 
 from lanternfish.system import names, win32
 
@@ -44,7 +44,6 @@ _READ_ATTRIBUTES, _FILE_BASIC_INFO = 0x80, 0
 _FILE_STANDARD_INFO = 1
 _REPLACE_EXISTING, _WRITE_THROUGH = 1, 8
 _SET_SPARSE = 0x900C4
-_NAME_RANGE_BYTES = 1 << 14
 
 _ACCESS_DENIED, _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE = 5, 32, 33, 1224
 _IN_USE = _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE
@@ -245,6 +244,11 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def lock_folder(path: Path) -> Callable[[], None]:
+    """Windows cannot lock a folder, so a file in it stands in."""
+    return lock_file(path / "folder.lock")
+
+
 def hold_file(path: Path) -> Callable[[], None]:
     """Does nothing, since a file that is open may outlast its deletion."""
     return lambda: None
@@ -266,32 +270,6 @@ def is_path_marked(path: Path, name: bytes) -> bool:
 @contextlib.contextmanager
 def watch_for_deletion(folder: Path) -> Iterator[Callable[[], bool]]:
     yield lambda: False  # A folder that holds an open lock cannot be deleted.
-
-
-def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
-    """Each name has a range of bytes. Whoever holds the name locks one of them, exclusively."""
-
-    def attempt() -> Callable[[], None]:
-        offset = _range_start_for(name) + int.from_bytes(os.urandom(2)) % _NAME_RANGE_BYTES
-        return win32.lock_range(file, offset, 1, exclusive=True)
-
-    return _retry_while_in_use(Path(file.name), attempt)
-
-
-def is_name_locked(file: BinaryIO, name: bytes) -> bool:
-    """Windows cannot test a lock. A shared lock on the range fails only if another handle holds the name."""
-    try:
-        win32.lock_range(file, _range_start_for(name), _NAME_RANGE_BYTES, exclusive=False)()
-    except OSError as error:
-        if error.winerror != _LOCK_VIOLATION:
-            raise
-        return True
-    return False
-
-
-def _range_start_for(name: bytes) -> int:
-    # The first range is left out, because a lock there would block a program that is copying the file.
-    return (1 + int.from_bytes(hashlib.sha256(name).digest()[:6])) * _NAME_RANGE_BYTES
 
 
 def name_this_process(name: bytes) -> Callable[[], None]:

@@ -1,14 +1,11 @@
 """Two stored copies that are seeded from one home, by different processes, do not hide each other."""
 
-from unittest.mock import Mock
-
 import pytest
 
 from lab.rigs.rendezvous import Downloader
 from lab.world import HASHES, OUT, Original, World
 from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY
 from lanternfish.rendezvous.service.announcer import Announcer
-from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.store import SharedPath
 
 MAPS = Original.make("maps", [3_000_000])
@@ -71,14 +68,11 @@ def test_cloned_machines_are_both_found_and_a_restart_leaves_no_old_announcement
     assert len(keys) == 2 and keys_on_the_ring(world) == keys
 
 
-def test_a_brief_second_command_with_the_same_path_does_not_hide_a_large_archive(monkeypatch, tmp_path):
+def test_a_brief_second_command_with_the_same_path_does_not_hide_a_large_archive(monkeypatch):
     monkeypatch.setattr(Announcer, "reannounce_interval_s", 4800)
     world = World(1)
 
     def share(user):
-        user.machine.host.instance_id = b"one home"
-        others = user.machine.host.other_commands = OtherCommandsInHome(Mock(folder=tmp_path))
-        others.compare_and_save = lambda *_: None
         user.disk.put(OUT / MAPS.name, MAPS.files)
         copy = SharedPath.open(OUT / MAPS.name, HASHES, disk=user.disk)
         seeding = user.machine.node.start_seeding(copy, world.sim.now, public=True)
@@ -88,9 +82,6 @@ def test_a_brief_second_command_with_the_same_path_does_not_hide_a_large_archive
 
     archive = world.seeder()
     key = share(archive).key
-    share(brief := twin_of(world.seeder(), archive))
-    brief.machine.kill()
+    share(archive).close(world.sim.now)
     keys = keys_on_the_ring(world)
-    for user in archive, brief:
-        user.machine.host.other_commands.close()
     assert key in keys

@@ -57,7 +57,7 @@ class DestinationClaimer:
             try:
                 found = await host.await_blocking_job(self._queue, attempt, undo=_release_claim)
             except DestinationInUseError as error:
-                if not client.library.database.for_daemon:
+                if not client.library.waits_for_destinations:
                     raise
                 stage, found = "queue", str(error)
             except OSError as error:

@@ -412,9 +412,8 @@ class DownloadTask(TransferTask):
                 self.update_resume_data(saved=None)
         elif isinstance(event, events.FileMovedAside):
             self.update_resume_data(notice=event.message)
-            if self.client.library.database.for_daemon:  # The command that asked may have gone.
-                untold = *self.resume_data.untold, (event.path, event.message)
-                self.update_resume_data(untold=untold[-MAX_UNTOLD_EVENTS:])
+            untold = *self.resume_data.untold, (event.path, event.message)  # Its caller or node may go first.
+            self.update_resume_data(untold=untold[-MAX_UNTOLD_EVENTS:])
             self.client.schedule_reconcile()
 
     def latest_events(self) -> list[Event]:

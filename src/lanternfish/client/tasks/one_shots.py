@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from lanternfish.client.events import FileListReceived
+from lanternfish.client.events import FileListReceived, event_from_json
 from lanternfish.client.task import OneShotTask, TaskContext, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
@@ -72,11 +72,17 @@ async def fetch_copies(
     await one_shot.host.await_blocking_job(queue, no_op_callback)
 
 
-async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
-    """Pings a seeder until the process exits. Because it never ends, this task is not run in a daemon."""
+async def ping(uri: ShareUri, interval: float, last_seq: int, one_shot: OneShotTask) -> None:
+    """Pings a seeder until the task is stopped."""
+
+    def report(event: str, **fields: object) -> None:
+        one_shot.emit_event(event_from_json({"event": event} | fields))
+
     await one_shot.use_download_guards()
-    one_shot.client.user_node.ping(uri, interval, one_shot.host.now)
-    await one_shot.host.wait_until_cancelled()
+    host = one_shot.host
+    with close_on_exit(host, one_shot.client.user_node.ping(uri, interval, host.now)) as pinger:
+        pinger.report, pinger.seq = report, last_seq
+        await host.wait_until_cancelled()
 
 
 async def query_tallies(
@@ -97,10 +103,10 @@ class OnDemandPieceFetcher:
         self._uri = ShareUri.parse(link)
         self._known_manifest = manifest
         self._pieces: OnDemandFetcher | None = None
-        self._task = client.start_one_shot(self._run)
+        self.task = client.start_one_shot(self._run)
 
     def close(self, now: float) -> None:
-        self._client.release_one_shot(self._task, now)
+        self._client.release_one_shot(self.task, now)
 
     @property
     def wait_reason(self) -> WaitReason | None:
@@ -166,9 +172,9 @@ class OnDemandPieceFetcher:
             await one_shot.host.wait_until_cancelled()
 
     def _source(self) -> OnDemandFetcher | None:
-        if refusal := (self._pieces and self._pieces.refusal) or self._task.error:
+        if refusal := (self._pieces and self._pieces.refusal) or self.task.error:
             raise Refused(refusal)
-        if self._task.id not in self._client.one_shot_tasks:
+        if self.task.id not in self._client.one_shot_tasks:
             raise Refused("Viewing of this collection has been stopped.")
         return self._pieces
 

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from lanternfish.archive.fixity_log import FixityLog
-from lanternfish.client.check_logs import answering_logs, logs_of_home
+from lanternfish.client.check_logs import FixityLogEntry, answering_logs, logs_of_home
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.fixity_check import (
@@ -18,6 +18,7 @@ from lanternfish.client.tasks.fixity_check import (
 from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import OneOffQueue, PathQueue, Semaphore, no_op_callback
+from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.library.validation import with_absolute_log_path
 from lanternfish.runtime.errors import Refused
@@ -46,7 +47,10 @@ async def inspect(
     A repair may wait long for a seeder, so it leaves the disks to other paths, and calls `on_repair`.
     """
     host, client = one_shot.host, one_shot.client
-    real, disks = await host.await_blocking_job(OneOffQueue("validating", path), partial(disks_behind, path))
+    # Each job costs two changes of thread, which outweigh the check of a small path. So there are few.
+    (real, disks), logs = await host.await_blocking_job(
+        OneOffQueue("validating", path), lambda: (disks_behind(path), logs_of_home(client.library))
+    )
     job = partial(host.await_blocking_job, queue := PathQueue("verifying", path, disks[0]))
     if log := (options := with_absolute_log_path(options)).log:  # If its disk hangs, no lock is held yet.
         await host.await_blocking_job(PathQueue("log", log), FixityLog(Path(log)).last_order)
@@ -54,24 +58,40 @@ async def inspect(
         for disk in sorted({*disks}):
             locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
         one_shot.finishes_if_abandoned = True
-        logs = await answering_logs(
-            host, await host.await_blocking_job("fixity logs", partial(logs_of_home, client.library))
-        )
-        inspection = await job(partial(FixityCheck, one_shot.client.library, path, options, logs))
+        own = [one for one in logs if one.parent == client.library.home.path]  # Every check needs that disk.
+        logs = own + await answering_logs(host, [one for one in logs if one not in own])
+        inspection, entries, is_over = await job(partial(_check, client.library, path, options, logs))
+        for entry in entries:
+            one_shot.emit_event(FixityCheckLogged(entry))
+        if is_over:
+            return
         inspection.job_queue = queue
         try:
-            one_shot.emit_event(FixityCheckLogged(await job(inspection.verify_and_log)))
-            if inspection.to_repair:
-                locks.close()
-                on_repair()
-                with await _take_turn(client.repair_locks[disks[0]], one_shot):
-                    await repair(inspection, one_shot)
-            entry = await job(inspection.log_unrepaired_files)
+            locks.close()
+            on_repair()
+            with await _take_turn(client.repair_locks[disks[0]], one_shot):
+                await repair(inspection, one_shot)
+            last = await job(inspection.log_unrepaired_files)
         except FIXITY_CHECK_EXCEPTIONS as error:
             one_shot.side = None
-            entry = await job(partial(inspection.log_failure, error))
-        if entry:
-            one_shot.emit_event(FixityCheckLogged(entry))
+            last = await job(partial(inspection.log_failure, error))
+        if last:
+            one_shot.emit_event(FixityCheckLogged(last))
+
+
+def _check(
+    library: Library, path: Path, options: FixityCheckOptions, logs: list[Path]
+) -> tuple[FixityCheck, list[FixityLogEntry], bool]:
+    """Returns a check, what it has logged, and whether that is all. Otherwise a repair is due."""
+    inspection, entries = FixityCheck(library, path, options, logs), list[FixityLogEntry | None]()
+    try:
+        entries.append(inspection.verify_and_log())
+        if inspection.to_repair:
+            return inspection, [*filter(None, entries)], False
+        entries.append(inspection.log_unrepaired_files())
+    except FIXITY_CHECK_EXCEPTIONS as error:
+        entries.append(inspection.log_failure(error))
+    return inspection, [*filter(None, entries)], True
 
 
 def disks_behind(path: Path) -> tuple[Path, list[str]]:

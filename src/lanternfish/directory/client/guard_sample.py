@@ -9,6 +9,7 @@ Time is taken from the consensus, so that whoever can set the user's clock canno
 
 import struct
 from collections.abc import Callable
+from itertools import starmap
 
 from lanternfish.directory.client.guard_rows import GuardRows
 from lanternfish.directory.client.tenure import DrawRateLimiter, ListTime, RelayListingHistory
@@ -67,7 +68,6 @@ class GuardSample:
         self._unused = GuardRows(host, f"unused-{name}") if seeds else None
         # This record outlasts a guard's membership, and is shared by the samples of both IP versions.
         self._used = GuardRows(host, "used seeding guards") if seeds else None
-        self._former = host.other_commands.former_guards() if seeds else []
         self._drawn: list[bytes] = []  # The rows of the guards that have been drawn since the last save.
         self._earlier_terms: dict[bytes, int] = {}  # The expiry times from before the current update.
         self._restore()
@@ -77,44 +77,37 @@ class GuardSample:
         return sum(id in self for id in self._adopted()) < MAX_ADOPTED_SPARES
 
     def adopt(self, spare: Relay, unix: float) -> None:
-        """Adds a spare guard at the next update, unless another command has just adopted one."""
-        self._save_adopted(
-            {id: end for id, end in self._adopted().items() if id in self} | {spare.id: self._term_end(unix)}
-        )
+        """Adds a spare guard at the next update."""
+        adopted = {id: end for id, end in self._adopted().items() if id in self}
+        adopted[spare.id] = self._term_end(unix)
+        self._host.save_at_once(f"adopted-{self._name}", b"".join(starmap(_TERM.pack, adopted.items())))
 
-    def learn_of_adoptions(self) -> None:
-        """Loads the spares that the home's other commands have adopted, for the next update."""
-        self._save_adopted(self._adopted())
-
-    def learn_of_changes(self) -> None:
-        """Loads the sample again if another command has changed it, or the owner has had it forgotten."""
-        if not self._host.save_shared_value(self._name, self._host.load_saved_value(self._name) or b""):
+    def empty_if_forgotten(self) -> None:
+        """Empties the sample if its owner has had the saved one erased."""
+        if self._host.load_saved_value(self._name) == b"":
             self._budget.paid_until = 0
             self._restore()
 
     def is_unused(self, guard: Relay) -> bool:
-        """Whether the home had never seeded through a guard, when the record was last read."""
+        """Whether the home has never seeded through a guard."""
         return self._unused is not None and self._row(guard.id) in self._unused
 
     @property
     def used_ids(self) -> list[bytes]:
         """The latest relays through which the home has seeded, whether or not they are still members."""
-        return self._used.ids + self._former if self._used else []
-
-    def reload_use(self, guard: Relay) -> None:
-        if self._unused and self._used and guard.id not in self.used_ids:
-            self._unused.reload()
-            self._used.reload()
-            self._former = self._host.other_commands.former_guards()
+        return self._used.ids + self._host.former_guards if self._used else []
 
     def record_use(self, guard: Relay) -> bool:
         """Records that the home is about to seed through a relay. Returns False if that cannot be saved."""
         if not (self._unused and self._used):
             return True
-        self._host.other_commands.note_former_guard(guard.id)
-        if (row := _TERM.pack(guard.id, self._expiry_times.get(guard.id, 0))) not in self._used:
+        row = _TERM.pack(guard.id, self._expiry_times.get(guard.id, 0))
+        if not self._unused.remove(row):
+            return False
+        self._host.note_former_guard(guard.id)
+        if row not in self._used:
             self._used.add([row])
-        return guard.id not in self or self._unused.remove(row)
+        return True
 
     def __contains__(self, relay_id: object) -> bool:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""
@@ -127,15 +120,11 @@ class GuardSample:
 
         `pool` is the total capacity of the listed relays on this side of the network.
         """
-        self.awaits_room = False
-        self._update(listed, draw, pool, time, now)
-        while not self._save():
-            # Another command in this home has changed the sample first, so its draws stand.
+        self._update(listed, (lambda _: None) if self._host.is_onlooker else draw, pool, time, now)
+        self.awaits_room = not self._save()
+        if self.awaits_room:
             self._restore()
-            if self._is_first_draw():
-                self.members, self.awaits_room, self._budget.paid_until = [], True, 0
-                return
-            self._update(listed, draw, pool, time, now)
+            self.members, self._budget.paid_until = [], 0
 
     def _update(
         self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
@@ -185,7 +174,7 @@ class GuardSample:
         self._budget.spend()
         is_unused = relay is not in_place_of and all(relay.id != member.id for member in self.members)
         if not is_unused and self._unused and (end := self._earlier_terms.get(relay.id)):
-            self._unused.reload()  # A guard that is drawn again is as unused as in its last term.
+            # A guard that is drawn again is as unused as in its last term.
             is_unused = _TERM.pack(relay.id, end) in self._unused
         if in_place_of is not None:
             self._expiry_times = {
@@ -206,10 +195,6 @@ class GuardSample:
     def _adopted(self) -> dict[bytes, int]:
         """Returns the end of each adopted spare's term, by relay id."""
         return dict(_TERM.iter_unpack(self._host.load_saved_value(f"adopted-{self._name}") or b""))
-
-    def _save_adopted(self, adopted: dict[bytes, int]) -> None:
-        rows = b"".join(_TERM.pack(id, end) for id, end in adopted.items())
-        self._host.save_shared_value(f"adopted-{self._name}", rows)
 
     def _restore(self) -> None:
         self._expiry_times, self._tenures = {}, {}
@@ -232,16 +217,15 @@ class GuardSample:
         return self._name.startswith("entries-") and self._host.load_saved_value(self._name) is None
 
     def _save(self) -> bool:
-        """Saves any change. Returns False if another command was first, or a first draw cannot be saved."""
+        """Saves any change. Returns False if a first draw cannot be saved."""
         drawn, self._drawn = self._drawn, []
         if drawn and self._unused:
             self._unused.add(drawn)
         members = b"".join(map(self._row, self._expiry_times))
         changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
         record = self._budget.paid_until.to_bytes(8) + members
-        if changed and not self._host.save_shared_value(
-            self._name, record, or_later=not self._is_first_draw()
-        ):
+        is_first = self._is_first_draw()
+        if changed and not self._host.save_at_once(self._name, record, or_later=not is_first) and is_first:
             return False
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()

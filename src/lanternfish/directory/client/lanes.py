@@ -123,11 +123,8 @@ class Lanes:
                 delay = self._host.random.uniform(0, MAX_SECRET_DELAY_S)
                 capacity = 2 ** round(math.log2(guard.capacity))
                 self.by_guard[guard.id] = Lane(middle.id, delay, capacity, RelayListingHistory(pool))
-        if self._save():
-            return middles
-        # Another command in this home has changed the lanes first, so its draws stand.
-        self._restore()
-        return self.update_from_consensus(sample, guards, listed, is_related, draw, pool, unix)
+        self._save()
+        return middles
 
     def weight_factor(self, lane: Lane, now: float) -> float:
         """Returns a factor of at most 1 on a lane's share of new circuits, lower for slower lanes."""
@@ -151,19 +148,12 @@ class Lanes:
         return lane.tenure.has_pool_doubled(pool)
 
     def _restore(self) -> None:
-        """Loads the saved lanes. A lane that has not changed keeps its measurements."""
         saved = self._host.load_saved_value(self._name) or b""
         self._budget.paid_until = int.from_bytes(saved[:8])
-        before, self.by_guard = self.by_guard, {}
         for guard_id, middle_id, delay, capacity, *figures in _ROW.iter_unpack(saved[8:]):
-            lane, tenure = before.get(guard_id), RelayListingHistory(*figures)
-            if lane is None or (lane.middle_id, lane.delay) != (middle_id, delay):
-                lane = Lane(middle_id, delay, capacity, tenure)
-            lane.tenure = tenure
-            self.by_guard[guard_id] = lane
+            self.by_guard[guard_id] = Lane(middle_id, delay, capacity, RelayListingHistory(*figures))
 
-    def _save(self) -> bool:
-        """Saves any change. Returns False if another command has saved different lanes meanwhile."""
+    def _save(self) -> None:
         rows = b"".join(
             _ROW.pack(
                 id,
@@ -175,6 +165,5 @@ class Lanes:
             )
             for id, lane in self.by_guard.items()
         )
-        if rows == (self._host.load_saved_value(self._name) or b"")[8:]:
-            return True
-        return self._host.save_shared_value(self._name, self._budget.paid_until.to_bytes(8) + rows)
+        if rows != (self._host.load_saved_value(self._name) or b"")[8:]:
+            self._host.save_at_once(self._name, self._budget.paid_until.to_bytes(8) + rows)

@@ -139,16 +139,12 @@ class PathSelector:
     def has_recorded_guard_use(self) -> bool:
         return bool(self._guard_sample.used_ids)
 
-    def reload_guard_use(self, guard: Relay) -> None:
-        self._guard_sample.reload_use(guard)
-
     def record_guard_use(self, guard: Relay) -> bool:
         return self._guard_sample.record_use(guard)
 
     def spare_guards(self, now: float) -> list[Relay]:
         """Returns the relays that may be asked when every guard is dead. They are kept as guards are."""
-        self._guard_sample.learn_of_adoptions()
-        self._spares.learn_of_changes()
+        self._spares.empty_if_forgotten()
         self._review_at = now
         self._review(now)
         candidates, pool = self._guard_candidates()

@@ -33,10 +33,11 @@ class Pinger:
         interval: float,
         now: float,
     ) -> None:
+        self.report = host.report  # Takes each event's kind and fields.
         self._host = host
         self._interval = interval
         self._pool = ConnectionPool(host, circuits, directory_client, uri, self, now, size=1)
-        self._seq = 0
+        self.seq = 0
         self._sent_at: dict[int, float] = {}
         self._losses = 0
         self._waiting: WaitReason | None = None
@@ -75,7 +76,7 @@ class Pinger:
         self._pool.adjust_connections(0, now)
         waiting = None if self._pool.connections else self._pool.wait_reason(now)
         if waiting and waiting != self._waiting:
-            self._host.report("waiting", **asdict(waiting))
+            self.report("waiting", **asdict(waiting))
         self._waiting = waiting
 
     def _probe(self, now: float) -> None:
@@ -88,13 +89,13 @@ class Pinger:
             ):
                 self._pool.drop_connection(connection, now)
                 return
-            self._seq += 1
+            self.seq += 1
             self._losses += 1
-            self._sent_at[self._seq] = now
-            self._sent_at.pop(self._seq - MAX_UNANSWERED_PINGS, None)
-            connection.receiver.ping(self._seq, now)
+            self._sent_at[self.seq] = now
+            self._sent_at.pop(self.seq - MAX_UNANSWERED_PINGS, None)
+            connection.receiver.ping(self.seq, now)
 
     def _on_pong(self, seq: int, now: float) -> None:
         if (sent_at := self._sent_at.pop(seq, None)) is not None:
             self._losses = 0
-            self._host.report("pong", seq=seq, rtt_ms=round((now - sent_at) * 1000, 2))
+            self.report("pong", seq=seq, rtt_ms=round((now - sent_at) * 1000, 2))

@@ -1,9 +1,9 @@
-"""Lists and searches a home's followed catalogues for the Python interface."""
+"""Lists and searches a home's followed catalogues for the Python interface, whose results name the fields."""
 
 from collections.abc import Mapping
 from contextlib import closing
+from typing import Any
 
-from lanternfish.api.results import CatalogueInfo, CollectionInfo
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
 from lanternfish.archive.pointer import unix_time_of_version
 from lanternfish.archive.search import SearchIndex
@@ -13,9 +13,9 @@ from lanternfish.manifest.citation import ListedCollection
 from lanternfish.runtime.errors import Refused
 
 
-def list_catalogues(database: Database) -> list[CatalogueInfo]:
+def list_catalogues(database: Database) -> list[tuple[Any, ...]]:
     return [
-        CatalogueInfo(
+        (
             str(one.uri),
             one.uri.fingerprint,
             one.catalogue.title if one.catalogue else None,
@@ -27,7 +27,7 @@ def list_catalogues(database: Database) -> list[CatalogueInfo]:
     ]
 
 
-def search_catalogues(database: Database, words: str, filters: Mapping[str, str]) -> list[CollectionInfo]:
+def search_catalogues(database: Database, words: str, filters: Mapping[str, str]) -> list[tuple[Any, ...]]:
     if filters.keys() - SEARCH_FILTERS:
         raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
     held = {one.uri: one.catalogue for one in SubscriptionTable(database).list_all() if one.catalogue}
@@ -37,7 +37,7 @@ def search_catalogues(database: Database, words: str, filters: Mapping[str, str]
             about = item.to_dublin_core()
             lasting = ListedCollection(uris[at].key, item.lasting_name, item.id or "")
             found.append(
-                CollectionInfo(
+                (
                     item.name,
                     about.title or item.name,
                     item.link,
