@@ -4,11 +4,14 @@ import contextlib
 import math
 import os
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 from unittest.mock import patch
 
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.tasks.mirror_permit import MirrorPermit
+from lanternfish.daemon.edition_watch import EditionWatch
 from lanternfish.directory import Side
 from lanternfish.directory.authority.voting import Voting
 from lanternfish.directory.client import PathSelector, guard_sample
@@ -17,6 +20,8 @@ from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.link.scheduling import uplink
 from lanternfish.manifest import ShareUri
+from lanternfish.onion import turns
+from lanternfish.relay.turns import GuardLine
 from lanternfish.runtime.udp import UdpSockets
 from lanternfish.store import LocalDisk, PieceStore, SharedPath
 from lanternfish.store.ledger import PieceLedger
@@ -31,6 +36,13 @@ def around(owner: type, name: str, instead: Callable[..., object]) -> Patch:
     """`instead` is given the real method, and then the arguments."""
     real = getattr(owner, name)
     return patch.object(owner, name, lambda *args, **options: instead(real, *args, **options))
+
+
+def together(*patches: Patch) -> Patch:
+    stack = contextlib.ExitStack()
+    for one in patches:
+        stack.enter_context(one)
+    return stack
 
 
 def flipped(parcel: bytes) -> bytes:
@@ -124,10 +136,9 @@ def keeps_no_guards() -> Patch:
     def in_use(guards, now, barred=()):
         return [relay for relay in guards._members if relay.id not in barred]
 
-    stack = contextlib.ExitStack()
-    stack.enter_context(patch.object(guard_sample, "GUARD_SAMPLE_SIZE", 99))
-    stack.enter_context(patch.object(Guards, "in_use", in_use))
-    return stack
+    return together(
+        patch.object(guard_sample, "GUARD_SAMPLE_SIZE", 99), patch.object(Guards, "in_use", in_use)
+    )
 
 
 def calls_home() -> Patch:
@@ -161,3 +172,31 @@ def believes_any_edition() -> Patch:
         real(table, draft, pointer, *rest)
 
     return around(SubscriptionTable, "store_if_newer_in_transaction", store)
+
+
+def serves_without_asking() -> Patch:
+    """Mirrors and gateways go on with the edition that they have, until another has arrived."""
+    return together(
+        patch.object(MirrorPermit, "darkness", None),
+        patch.object(EditionWatch, "why_dark", lambda watch, link: None),
+    )
+
+
+def holds_everybody_in_line() -> Patch:
+    """Guards call nobody in the first minutes, and readers wait for them whatever they fetch or hear."""
+
+    def count_places(real, line, now):
+        real(line, now)
+        line._free *= time.monotonic() > began + 150
+
+    def await_call(real, ticket, now):
+        was_in_line = ticket.is_in_line
+        real(ticket, now)
+        ticket.is_in_line |= was_in_line
+
+    began = time.monotonic()
+    return together(
+        around(GuardLine, "_count_places", count_places),
+        around(turns.Ticket, "_await_call", await_call),
+        patch.object(turns, "ALLOWANCE_PARCELS", 0),
+    )

@@ -106,6 +106,27 @@ def test_a_subscription_may_fail_only_with_an_outdated_edition_while_the_publish
 
 
 @pytest.mark.parametrize(
+    ("story", "words", "is_broken"),
+    [
+        ([5, "old home"], "There is a newer edition", False),
+        ([5, "old home"], "Something else", True),
+        ([5, "old home", 9], "There is a newer edition", True),
+        ([5], "There is a newer edition", True),
+    ],
+)
+def test_a_publication_may_fail_only_for_an_edition_that_its_home_has_lost(story, words, is_broken):
+    run = {"node": "publisher", "run": 99, "t": 50}
+    entries = [
+        *({"ended_by": None} | entry for entry in record_of(story).entries),
+        run | {"kind": "start", "argv": ["catalogue", "publish"]},
+        run | {"kind": "stderr", "text": words},
+        run | {"kind": "exit", "status": 1, "ended_by": None},
+        {"kind": "last", "t": 100},
+    ]
+    assert any(exit_status_is_true(Record(entries))) == is_broken
+
+
+@pytest.mark.parametrize(
     ("sent", "said", "status", "is_broken"),
     [
         (0, ["ready", "waiting"], -9, False),

@@ -1,6 +1,7 @@
 """A storm over a whole network of real processes, which is recorded and then checked against the promises.
 
     python -m tests.promises.machines SEED [--minutes M] [--command LANTERNFISH] [--keep DIR] [--only SCENE]
+    python -m tests.promises.machines SEED --village NAME [--bug BUG]    # a small storm about one subject
     python -m tests.promises.machines.report DIR/record.jsonl    # checks a kept record again
 
 Every node is a machine of its own on the yardstick's emulated internet (80-300 ms, 1-5% loss), with its own
@@ -16,7 +17,7 @@ plan of faults, but not the timing. Seven seeds in a row bring every kind of dis
 fail at once. The hostile nodes always run this checkout, whichever command is on trial.
 
 It needs root, loop devices, mkfs.ext4, nftables and what yardstick/wan.py needs. A run takes four cores, 6 GB
-of memory, and about M + 7 minutes, so it is not part of CI.
+of memory, and about M + 7 minutes, so it is not part of CI. A village takes two cores and M + 3 minutes.
 """
 
 import argparse
@@ -31,25 +32,29 @@ import tempfile
 from pathlib import Path
 from random import Random
 
+from tests.promises import planted
+from tests.promises.machines.bans import Bans
 from tests.promises.machines.faults import Faults
 from tests.promises.machines.ordeals import SCENES, Ordeals
 from tests.promises.machines.people import People
 from tests.promises.machines.record import FINISH_WITHIN_S
 from tests.promises.machines.report import report
 from tests.promises.machines.rivals import Rivals
+from tests.promises.machines.rush import Rush
 from tests.promises.machines.stage import Over, Stage, sh
+from tests.promises.machines.takedowns import Takedowns
+from tests.promises.machines.takeovers import Takeovers
 from tests.promises.machines.visitors import Visitors
 from yardstick.wan import Wan
+
+VILLAGES = {"rush": Rush, "takedowns": Takedowns, "bans": Bans, "takeovers": Takeovers}
 
 
 class Storm(Rivals, Ordeals, People, Visitors, Faults):
     def play(self, only=None):
         stage = self.stage
         self.found_network()
-        for observer in (stage.watch_folders, stage.watch_machines):
-            stage.thread(observer)
-        for node in stage.nodes:
-            stage.thread(stage.watch_status, node)
+        stage.watch()
         self.within(180, self.start_network)
         self.within(180, self.start_seeders, self.start_publisher, self.start_strangers, self.start_gateway)
         with contextlib.suppress(Over):
@@ -140,6 +145,8 @@ def main():
     parser.add_argument(
         "--only", action="append", choices=[*SCENES, "besiege"], help="skip the faults, and play this ordeal"
     )
+    parser.add_argument("--village", choices=VILLAGES, help="play this small storm instead")
+    parser.add_argument("--bug", help="plant this one of tests/promises/bugs.py in every node")
     options = parser.parse_args()
     if os.getuid() or not shutil.which(options.command):
         parser.error("the storm needs root, and a COMMAND that exists")
@@ -156,10 +163,14 @@ def main():
     sh("mount", "-t", "tmpfs", "storm", root)
     try:
         with Wan(seed=options.seed) as wan, open(keep / "record.jsonl", "w", buffering=1) as record:
-            stage = Stage(os.path.abspath(shutil.which(options.command)), wan, root, record)
+            command = planted.command(root, options.bug) if options.bug else shutil.which(options.command)
+            stage = Stage(os.path.abspath(command), wan, root, record)
             stage.note("settings", seed=options.seed, minutes=options.minutes)
             try:
-                Storm(stage, options.seed, options.minutes).play(options.only)
+                if options.village:
+                    VILLAGES[options.village](stage, options.seed, options.minutes).play()
+                else:
+                    Storm(stage, options.seed, options.minutes).play(options.only)
             except Over:
                 stage.note("storm_error", text="The network did not start in time.")
             finally:

@@ -26,6 +26,14 @@ def finishing(r, *kinds, other_than=()):
                 )
 
 
+def awaited(r, *kinds):
+    """As `finishing`, for tasks that the storm waits for. Those that ended early could have failed too."""
+    yield from (
+        None for kind in kinds for e in r.all("begin", what=kind) if r.ends.get(e["task"], r.end) <= r.calm
+    )
+    yield from finishing(r, *kinds)
+
+
 def forge_delay(what):
     def forge(r):
         r.ends[last(r.all("begin", what=what), lambda task: task["task"] in r.ends)["task"]] = r.end + 1000
@@ -61,6 +69,21 @@ def a_partial_copy_hides_no_seeder(r):
 @check("P86", forge_delay("wrong clock works or is reported"))
 def wrong_clocks_work_or_are_reported(r):
     yield from finishing(r, "wrong clock works or is reported")
+
+
+@check("P30 P48 P51", forge_delay("follow takedown"))
+def takedowns_are_followed(r):
+    yield from awaited(r, "announce takedown", "follow takedown")
+
+
+@check("P133", forge_delay("join the list"))
+def bans_begin_and_end(r):
+    yield from awaited(r, "agree on a ban", "leave the list", "join the list")
+
+
+@check("P134", forge_delay("get after takeovers"))
+def shares_survive_takeovers(r):
+    yield from awaited(r, "get after takeovers")
 
 
 # Commands.
@@ -105,13 +128,23 @@ def exit_status_is_true(r):
                 and proof[command] not in said
                 and f"{at(run)}: {command} exited with 0 too early"
             )
-        elif r.all("answered", run=run["run"]):
+        elif r.all("answered", run=run["run"]) or met_forgotten_edition(r, run):
             continue  # A restored home has asked before it signs.
         elif run["run"] in by_itself and not (run.get("may_fail") or leftover or on_full_disk(r, run)):
             yield (
                 not made_do_with_outdated_edition(r, run)
                 and f"{at(run['exit'])}: {command} failed with {status}. {last_words(run)}"
             )
+
+
+def met_forgotten_edition(r, run):
+    """Whether a `publish` refused to sign over the last edition, which its replaced home had indeed lost."""
+    earlier = [e for e in r.published() if e["node"] == run["node"] and e["t"] < run["t"]][-1:]
+    return (
+        (r.command(run), run["exit"]["status"]) == ("catalogue publish", 1)
+        and "There is a newer edition" in run["stderr"]
+        and any(r.forgot(e["node"], e["t"], e["t"], run["t"]) for e in earlier)
+    )
 
 
 def made_do_with_outdated_edition(r, run):

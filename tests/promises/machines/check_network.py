@@ -274,7 +274,7 @@ def own_guard_meets_no_seeder(r):
 
 
 def forge_both_kinds(r):
-    for name in "reader0", "hidden0":
+    for name in (r.all("node", role=role)[0]["node"] for role in ("reader", "seeder")):
         r.all("machines")[0]["packets"][name]["relay0"] = 1
 
 
@@ -295,7 +295,7 @@ def no_machine_sees_both_kinds(r):
             yield seeders and readers and f"{relay['node']} heard from {seeders} and from {readers}"
 
 
-@check("P65", lambda r: r.all("machines")[0]["packets"]["reader0"].update(hidden0=1))
+@check("P65", lambda r: r.all("machines")[0]["packets"]["reader0"].update(reader1=1))
 def only_relays_are_contacted(r):
     pairs = {(sender, to) for e in r.all("machines") for sender, sent in e["packets"].items() for to in sent}
     for sender, to in sorted(pairs):
@@ -386,9 +386,12 @@ def directories_sign_once(r):
         yield f"{at(e)}: reported two signatures for one period"
 
 
-@check(
-    "P11 P78 P83", lambda r: r.all("status", node="relay0")[-1]["status"]["registration"].update(listed=False)
-)
+def forge_delisting(r):
+    relay = last(r.all("node", role="relay"), lambda e: not r.all("changed side", node=e["node"]))
+    r.all("status", node=relay["node"])[-1]["status"]["registration"]["listed"] = False
+
+
+@check("P11 P78 P83", forge_delisting)
 def network_recovers(r):
     """At the end, every directory has a fresh list and every relay is on it."""
     for node in r.all("node", role="directory") + r.all("node", role="relay") if r.end - r.calm > 60 else ():

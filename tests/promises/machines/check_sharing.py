@@ -57,7 +57,10 @@ def probes(r):
             yield run, r.all("withdrawn", link=run["probe"])[0]
 
 
-@check("P41", lambda r: next(probes(r))[0]["events"].append({"event": {"event": "manifest"}}))
+@check(
+    "P30 P41 P48 P51 P108 P134",
+    lambda r: next(probes(r))[0]["events"].append({"event": {"event": "manifest"}}),
+)
 def withdrawn_is_not_served(r):
     for run, e in probes(r):
         served = any(event["event"].get("event") in ("manifest", "saved") for event in run["events"])
@@ -95,7 +98,7 @@ def is_older(r, one, other):
 
 
 def forge_old_edition(r):
-    editions_seen(r)[-1]["event"]["edition"] = 1
+    last(editions_seen(r), lambda e: not r.all("rollback", node=e["node"]))["event"]["edition"] = 1
 
 
 @check("P47", forge_old_edition)

@@ -61,14 +61,20 @@ class Faults(Town):
         loners = self.student, self.sleeper, self.gateway
         plan += self.further_plan() + [fault for node in loners for fault in self.plan_for(node)]
         plan += self.plan_slow_lines()
+        self.follow_plan(plan, [*self.cast(*VICTIMS, *FURTHER_VICTIMS), *loners], random)
+
+    def back_up_running(self, node):
+        with node.lock:
+            node.signal(signal.SIGSTOP)
+            self.stage.sleep(0.02)
+            node.back_up_home()
+            node.signal(signal.SIGCONT)
+
+    def follow_plan(self, plan, victims, random):
+        """Each entry of the plan has a fault's time, kind, machine and duration."""
         self.stage.sleep(8)
-        # Every home gets a first backup, for a later "old home".
-        for node in *self.cast(*VICTIMS, *FURTHER_VICTIMS), *loners:
-            with node.lock:
-                node.signal(signal.SIGSTOP)
-                self.stage.sleep(0.02)
-                node.back_up_home()
-                node.signal(signal.SIGCONT)
+        for node in victims:  # Every home gets a first backup, for a later "old home".
+            self.back_up_running(node)
         self.stage.note("storm")
         self.raging.set()
         began, faults = self.stage.now(), []
@@ -186,7 +192,7 @@ class Faults(Town):
             node.home.mkdir(0o700)
             key_file.touch(0o600)
             key_file.write_bytes(key)
-        elif node is self.publisher:
+        elif node.role == "publisher":
             Run(node, ["catalogue", "rekey", *(self.stage.root / "usb-stick").glob("*.key")]).wait()
         elif node.role == "relay" and "--side" in node.service_argv and random.random() < 0.5:
             self.change_side(node)  # A volunteer who sets a relay up again may pick the other side.

@@ -10,11 +10,14 @@ from collections import Counter
 from pathlib import Path
 
 from tests.promises.machines import (  # noqa: F401
+    check_bans,
     check_commands,
     check_files,
     check_network,
     check_paths,
     check_sharing,
+    check_takedowns,
+    check_turns,
 )
 from tests.promises.machines.check_network import added_delay_ms, usage
 from tests.promises.machines.record import CHECKS, Record
@@ -24,8 +27,11 @@ def report(path):
     """Prints a line for each check, and returns the exit status."""
     entries, status = [json.loads(line) for line in Path(path).read_text().splitlines()], 0
     r, frozen, went_wrong = Record(entries), pickle.dumps(entries), False
+    subject = [name for e in r.all("village") for name in e["checks"]]
     for function, promises, forge in CHECKS:
         verdicts = list(function(r))
+        if subject and not verdicts and function.__name__ not in subject:
+            continue
         broken, remark = list(dict.fromkeys(verdict for verdict in verdicts if verdict)), ""
         if verdicts and not broken:
             forged = Record(pickle.loads(frozen))
@@ -35,7 +41,7 @@ def report(path):
                 remark = "nothing to forge"
             else:
                 remark = "catches its forgery" if any(function(forged)) else "MISSES ITS FORGERY"
-        went_wrong |= remark == "MISSES ITS FORGERY"
+        went_wrong |= remark == "MISSES ITS FORGERY" or bool(subject and not verdicts)
         word = f"BROKEN {len(broken)} of" if broken else "held in" if verdicts else "untried"
         print(f"{function.__name__:33} {word:>14} {len(verdicts):5}  {promises:22} {remark}")
         for sentence in broken[:4]:

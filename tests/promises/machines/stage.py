@@ -133,6 +133,12 @@ class Stage:
 
     # Observers, which run until the end.
 
+    def watch(self):
+        for observer in self.watch_folders, self.watch_machines:
+            self.thread(observer)
+        for node in self.nodes:
+            self.thread(self.watch_status, node)
+
     def watch_folders(self):
         while True:
             for folder, node in list(self.watched.items()):
@@ -176,13 +182,9 @@ class Stage:
 
     def watch_status(self, node):
         while True:
-            with node.hands_on_disk:
-                sockets = list(node.home.glob("run/*.sock")) if node.up.is_set() else []
-            for path in sockets:
-                began = self.now()
-                if status := (call(path, {"method": "status"}, 2) or {}).get("result"):
-                    status.pop("pauses", None)
-                    self.note("status", node=node.name, began=began, status=status)
+            for began, status in node.statuses():
+                status.pop("pauses", None)
+                self.note("status", node=node.name, began=began, status=status)
             self.sleep(4)
 
 
@@ -259,6 +261,14 @@ class Node:
 
     def said(self, kind):
         return self.service.said(kind) if self.service else []
+
+    def statuses(self):
+        """Yields the status of each command that answers, with the time at which it was asked."""
+        with self.hands_on_disk:
+            sockets = list(self.home.glob("run/*.sock")) if self.up.is_set() else []
+        for path in sockets:
+            began, found = self.stage.now(), (call(path, {"method": "status"}, 2) or {}).get("result") or []
+            yield from ((began, status) for status in (found if isinstance(found, list) else [found]))
 
     def _daemon_is_ready(self):
         return self.service in self.runs and not self.service.ended_by and self.said("ready")

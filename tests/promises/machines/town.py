@@ -262,7 +262,7 @@ class Town:
                 run.send(signal.SIGSTOP)
         if is_news and not re.search(r"/\.(catalogues|lanternfish)/", event["path"]):
             folder = Path(event["path"])
-            if run.node is self.mirror:
+            if run.node.role == "mirror":
                 self.stage.watched[folder] = run.node
             self.stage.look(run.node, folder, "saved", link=event["link"], part=event.get("part"))
         if event.get("event") == "progress" and event["verified_bytes"] == event["total_bytes"]:
