@@ -436,7 +436,6 @@ A download reads its collection's own topic first. It also reads `C` while it ha
 | `seed-guard-weight` | 80 Mbit/s | | `directory.client.weights.MAX_SEED_GUARD_WEIGHT` |
 | `stable-capacity` | 10% | | `directory.client.weights.MIN_STABLE_CAPACITY_FRACTION` |
 | `middle-capacity` | 70% | | `directory.client.weights.LANE_MIDDLE_CAPACITY_FRACTION` |
-| `relay-absence` | 1 day | 1 min | `directory.periods.PRODUCTION_TIMINGS.absence` |
 | `outgrown-at` | 2 | | `directory.client.tenure.REDRAW_AT_POOL_GROWTH_FACTOR` |
 | `lane-test` | 90 s | | `rendezvous.service.lane_tester.IDLE_LANE_TEST_AFTER_S` |
 | `lane-warmth` | 3 min | | `directory.client.lanes.LANE_STAYS_WARM_S` |

@@ -3,10 +3,12 @@
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, directory_client, listing, saturate
+from lab.rigs.directory import Federation, advance_wall_clocks, directory_client, listing, saturate
 from lab.weather import ROUGH, WORST_IN_PAIRS
 from lab.world import Original, World
 from lanternfish.directory import Network, Side
+from lanternfish.directory.periods import MINUTE
+from lanternfish.directory.relays import SETTLING_S
 from lanternfish.host import SAVED_CONSENSUS_KEY
 
 
@@ -39,6 +41,27 @@ def test_a_dead_relay_leaves_the_list_and_keeps_no_one_else_from_its_place(seed)
     dead.restart()
     federation.settled()
     assert listing(dead, federation.b)
+
+
+def test_a_newcomer_keeps_its_date_through_a_restart_but_not_through_a_long_absence():
+    federation = Federation(1).settled()
+    federation.sim.run(2 * MINUTE)
+    founders, newcomer = list(federation.relays), federation.relay()
+
+    def date_after_absence(seconds):
+        newcomer.kill()
+        federation.sim.run(seconds)
+        assert not listing(newcomer, federation.a)
+        newcomer.events.clear()
+        newcomer.restart()
+        return listing(newcomer, federation.settled().a).stable_since
+
+    since = listing(newcomer, federation.settled().a).stable_since
+    assert since and not any(listing(relay, federation.a).stable_since for relay in founders)
+    assert date_after_absence(30) == since
+    assert date_after_absence(2 * MINUTE) > since + 2 * MINUTE
+    advance_wall_clocks(federation.sim, SETTLING_S)
+    federation.sim.run_until(lambda: not listing(newcomer, federation.a).stable_since)
 
 
 def test_a_small_saturated_relay_keeps_its_rating_when_the_authorities_restart():

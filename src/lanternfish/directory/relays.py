@@ -21,6 +21,11 @@ CONTACT_EXTENSION_TYPE = 3  # How to reach its operator, which it likewise tells
 # The type number of the record extension that holds the subnet from which the authorities see an
 # outbound-only relay.
 SUBNET_EXTENSION_TYPE = 128
+# The type number of the record extension that says when a newcomer became stable, as a serial.
+STABLE_SINCE_EXTENSION_TYPE = 129
+# A stable relay is a newcomer for this long, which is the mean term of a guard. By then most users have drawn
+# theirs again.
+SETTLING_S = 80 * 24 * 3600
 # The hash ring needs this many relays, for one collection's replicas and their reserves. If there are fewer
 # stable relays, unstable relays make up the number.
 MIN_RING_RELAYS = 8
@@ -83,6 +88,11 @@ class Relay:
         return self.extensions.get(ONION_KEY_EXTENSION_TYPE, self.key)
 
     @property
+    def stable_since(self) -> int:
+        """The serial at which a newcomer became stable, or 0 for any other relay."""
+        return int.from_bytes(self.extensions.get(STABLE_SINCE_EXTENSION_TYPE, b""))
+
+    @property
     def outbound_only(self) -> bool:
         """Whether the relay cannot accept incoming links, and so serves only over links that it opens."""
         return self.address in OUTBOUND_ONLY_ADDRESSES.values()
@@ -126,11 +136,13 @@ class RelayList:
         went_back: bool = False,
         counter: int = 0,
         incompatible: Sequence[Relay] = (),
+        founded: int = 0,
     ) -> None:
         """`incompatible` are listed too, but share no version of the protocol with this release."""
         self._incompatible = incompatible
         self.serial = serial
         self.counter = counter
+        self._founded = founded
         self.went_back = went_back  # Whether an earlier consensus bore a later date, under wrong clocks.
         self.shared_random = shared_random
         in_order = sorted(relays, key=lambda relay: relay.id)
@@ -145,6 +157,13 @@ class RelayList:
     def can_reach_seeders(self) -> bool:
         has_both_sides = all(any(relay.side is side for relay in self.relays) for side in Side)
         return has_both_sides and len(self.relays) >= MIN_RELAYS_FOR_PUBLIC_SEEDERS
+
+    def seniority(self, relay: Relay) -> float:
+        """For what part of the time in which today's users drew their guards a relay could be drawn."""
+        if not relay.stable_since:
+            return 1.0
+        drawing_s = max(1, min(SETTLING_S, self.serial - self._founded))
+        return min(1.0, max(1, self.serial - relay.stable_since) / drawing_s)
 
     @cached_property
     def incompatibility_message(self) -> str | None:

@@ -14,6 +14,7 @@ from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.guards import INITIAL_GUARD_BACKOFF_S
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.periods import DAY, HOUR
+from lanternfish.directory.relays import SETTLING_S, STABLE_SINCE_EXTENSION_TYPE
 
 RELAYS = [fake_relay(number) for number in range(60)]
 
@@ -86,6 +87,19 @@ def test_guards_and_lanes_together_reserve_three_fifths_of_the_relays_capacity()
     relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
     weights = PathWeights(RelayList(0, relays))
     assert sum(map(weights.spare_capacity, relays)) == pytest.approx(weights.capacity * 2 / 5)
+
+
+@pytest.mark.parametrize("network_age", [1000, 10 * SETTLING_S])
+def test_a_newcomer_serves_other_positions_until_users_have_had_time_to_draw_it_as_a_guard(network_age):
+    old, *others = (fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(40))
+    serial, parts = 2_000_000_000, []
+    for seniority in 0, 0.5, 1:
+        since = serial - int(seniority * min(network_age, SETTLING_S))
+        new = replace(old, extensions=old.extensions | {STABLE_SINCE_EXTENSION_TYPE: since.to_bytes(5)})
+        weights = PathWeights(RelayList(serial, [new, *others], founded=serial - network_age))
+        assert sum(map(weights.spare_capacity, [new, *others])) == pytest.approx(weights.capacity * 2 / 5)
+        parts.append(weights.spare_capacity(new) / new.capacity)
+    assert parts == pytest.approx([1, 0.85, 0.4], abs=0.01)
 
 
 def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():

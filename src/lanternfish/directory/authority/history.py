@@ -9,8 +9,10 @@ import struct
 from collections.abc import Container
 from dataclasses import dataclass
 
+from lanternfish.directory.consensus import ConsensusHeader
 from lanternfish.directory.periods import DAY, HOUR, DirectoryTimings
 from lanternfish.directory.records import MAX_RELAYS_IN_CONSENSUS
+from lanternfish.directory.relays import SETTLING_S, Relay
 from lanternfish.host import Host
 
 SAVED_HISTORY_KEY = "relay-history"
@@ -34,6 +36,18 @@ class RelayHistoryEntry:
     burst: int = 0
     # The capacity shown by the scanner's test downloads, in bytes per second, or 0 if unmeasured.
     sustained: int = 0
+    # The last consensus that listed the relay as stable, and its `stable_since` there. These are not saved.
+    last_stable_serial: int = 0
+    stable_since: int = 0
+
+    def date_stability(self, listed: Relay | None, header: ConsensusHeader, absence: float) -> int:
+        """Returns the `stable_since` to vote for. Users wait `absence` for a relay, and then replace it."""
+        if listed and listed.stable:
+            self.last_stable_serial, self.stable_since = header.serial, listed.stable_since
+        elif header.serial > self.last_stable_serial + absence:
+            is_founder = not header.founded or header.serial <= header.founded + absence
+            return 0 if is_founder else header.serial
+        return self.stable_since if header.serial < self.stable_since + SETTLING_S else 0
 
 
 class RelayHistory:

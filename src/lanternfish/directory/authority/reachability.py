@@ -45,7 +45,13 @@ from lanternfish.directory.identities import install_identity_handler
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.records import EncodedRelayRecords, encode_relay, self_declared_fields
-from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, SUBNET_EXTENSION_TYPE, Relay, relay_id
+from lanternfish.directory.relays import (
+    OUTBOUND_ONLY_ADDRESSES,
+    STABLE_SINCE_EXTENSION_TYPE,
+    SUBNET_EXTENSION_TYPE,
+    Relay,
+    relay_id,
+)
 from lanternfish.host import Host, Timer, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -191,7 +197,11 @@ class ReachabilityTester:
             MAX_LISTED_BYTES_PER_S if founder else self._periods.unscanned
         )
         capacity = int(min(self._scanner.rated_capacity(rating), sustained, MAX_LISTED_BYTES_PER_S))
-        return replace(relay, capacity=capacity, stable=stable)
+        extensions = relay.extensions
+        can_guard = stable and not relay.outbound_only
+        if can_guard and (since := history_entry.date_stability(listed, header, self._periods.absence)):
+            extensions |= {STABLE_SINCE_EXTENSION_TYPE: since.to_bytes(5)}
+        return replace(relay, capacity=capacity, stable=stable, extensions=extensions)
 
     def note_inbound_traffic(self, now: float) -> None:
         """Records that a packet reached the authority, which shows that its own connection works."""

@@ -216,7 +216,15 @@ class DirectoryClient:
             relays = self._seen_sides.without_changed_sides(relays, self.consensus.header.founded)
         header = self.consensus.header
         went_back = FURTHEST_SERIAL_EXTENSION_TYPE in header.extensions
-        return RelayList(header.serial, relays, header.shared_random, went_back, header.counter, incompatible)
+        return RelayList(
+            header.serial,
+            relays,
+            header.shared_random,
+            went_back,
+            header.counter,
+            incompatible,
+            header.founded,
+        )
 
     def _publish(self, now: float) -> None:
         self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())

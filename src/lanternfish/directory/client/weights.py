@@ -2,7 +2,8 @@
 
 A busy network runs out of relay upload bandwidth, so the weights aim to fill all relays' uplinks at the same
 pace. The faster relays serve as guards and as seeders' middle relays, and the other positions are weighted by
-the capacity that remains.
+the capacity that remains. Users keep guards and lanes for months, so a newcomer has little of that duty yet,
+and more room for the other positions (journal/twentieth.md).
 """
 
 import math
@@ -94,13 +95,14 @@ class PathWeights:
         self.others: dict[Side | None, WeightedRelayPool] = {}
         middles = _fastest(listed.relays, LANE_MIDDLE_CAPACITY_FRACTION, MIN_MIDDLE_CANDIDATES)
         self.middles = WeightedRelayPool(middles, _capacity)
-        self._duty = _expected_traffic(middles, traffic * LANE_MIDDLE_TRAFFIC_FRACTION, _capacity)
+        self._duty = _expected_traffic(middles, traffic * LANE_MIDDLE_TRAFFIC_FRACTION, _capacity, listed)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
             part = SEED_GUARD_CAPACITY_FRACTION if side is Side.SEED else DOWNLOAD_GUARD_CAPACITY_FRACTION
             candidates = _fastest(relays, part, MIN_GUARD_CANDIDATES)
             weight = _limited_by_address(candidates) if side is Side.SEED else _capacity
-            for id, duty in _expected_traffic(candidates, traffic * GUARD_TRAFFIC_FRACTION, weight).items():
+            duties = _expected_traffic(candidates, traffic * GUARD_TRAFFIC_FRACTION, weight, listed)
+            for id, duty in duties.items():
                 self._duty[id] = self._duty.get(id, 0) + duty
             self.guards[side] = WeightedRelayPool(candidates, weight)
             self.others[side] = WeightedRelayPool(relays, self.spare_capacity)
@@ -141,11 +143,16 @@ def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
 
 
 def _expected_traffic(
-    candidates: list[Relay], duty: float, weight: Callable[[Relay], float]
+    candidates: list[Relay], duty: float, weight: Callable[[Relay], float], listed: RelayList
 ) -> dict[bytes, float]:
-    """Divides the traffic `duty` among candidates for one path position, in proportion to `weight`."""
-    total = sum(map(weight, candidates))
-    return {relay.id: duty * weight(relay) / total for relay in candidates}
+    """Divides the traffic `duty` among the candidates for a lasting position, which are drawn by `weight`.
+
+    Seniority is squared, to err towards too little duty. Users redraw a free hop that is full, but nothing
+    leads them to one that is idle.
+    """
+    shares = {relay.id: weight(relay) * listed.seniority(relay) ** 2 for relay in candidates}
+    total = sum(shares.values())
+    return {id: duty * share / total for id, share in shares.items()}
 
 
 class RelayPenalties:
