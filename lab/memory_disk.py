@@ -171,6 +171,10 @@ class MemoryDisk:
                     inode.places = inode.places[-1:]
                     del self._moved[inode]
 
+    def sync_all(self, paths: Iterable[Path]) -> None:
+        for path in paths:
+            self.sync(path)
+
     def copy_permissions(self, original: Path, copy: Path, *, writable: bool = True) -> None:
         self._get(copy)
 

@@ -8,7 +8,8 @@ itself, for accounts that may not list that folder. Everything here blocks.
 
 import contextlib
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import cache
 from pathlib import Path
 
 from lanternfish import system
@@ -67,14 +68,15 @@ class RepairConsent:
 
 def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -> None:
     """Stops any home's confirmed repair of a file in which `new` differs from `old`, or else of any in it."""
-    files = {*new.manifest.files}.symmetric_difference(old.manifest.files if old else ())
-    places = {join_manifest_path(new.path, *file.path * new.manifest.is_folder) for file in files}
-    folders = {above for folder in {place.parent for place in places} for above in (folder, *folder.parents)}
-    concerned = folders | places
+    changed = {*new.manifest.files}.symmetric_difference(old.manifest.files if old else ())
+    files = [file.path * new.manifest.is_folder for file in changed]
+    samples = (join_manifest_path(new.path, *one) for one in {one[:-1]: one for one in files}.values())
+    folders = {above for place in samples for above in place.parents}
+    concerned = cache(lambda: folders | {join_manifest_path(new.path, *one) for one in files})
     for note in (note for folder in folders for note in _notes_in(folder / STAGING_FOLDER, concerned)):
         try:
             if any(
-                one in concerned or (not old and one.is_relative_to(new.path)) for one in _subjects_of(note)
+                one in concerned() or (not old and one.is_relative_to(new.path)) for one in _subjects_of(note)
             ):
                 delete_working_files(LOCAL_DISK, note)
         except FileNotFoundError:
@@ -88,14 +90,14 @@ def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -
             ) from None
 
 
-def _notes_in(folder: Path, concerned: set[Path]) -> list[Path]:
+def _notes_in(folder: Path, concerned: Callable[[], set[Path]]) -> list[Path]:
     """Another account's closed folder stops a request only while a repair has marked a `concerned` path."""
     try:
         names = LOCAL_DISK.list_folder(folder)
     except (FileNotFoundError, NotADirectoryError):
         return []
     except PermissionError as error:
-        for path in concerned:
+        for path in concerned():
             # Closing the root folder would drop the lock that names this process.
             if (
                 path.name

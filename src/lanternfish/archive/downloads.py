@@ -135,7 +135,7 @@ def unedited_downloads(
 def find_download_at_path(path: Path, *, since: int = 0) -> LocalCollection | None:
     """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
     damaged = []
-    for record in download_records_in_folder(path.parent):
+    for record in download_records_in_folder(path.parent, named=path.name):
         manifest = record.manifest() if (record.saved or 1) > since else None
         if not manifest and (record.saved or 0) > since:
             damaged.append(record)

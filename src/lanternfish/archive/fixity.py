@@ -188,7 +188,7 @@ def corrupted_added_files(root: Path, added: Iterable[str], cache: Path) -> list
         for name in added
         if (old := known.get(name))
         and is_unmodified_since_hashing(LOCAL_DISK, path := join_manifest_path(root, *name.split("/")), old)
-        and _root(path, old.size) != MerkleTree(old.piece_hashes).root
+        and _root(path, old.size) != old.root
     ]
 
 
@@ -271,7 +271,7 @@ def _is_unchanged_but_unknown(
     return (
         hashed.modified == entry.modified
         and not is_unmodified_since_hashing(LOCAL_DISK, place, hashed)
-        and MerkleTree(hashed.piece_hashes).root == content
+        and hashed.root == content
     )
 
 

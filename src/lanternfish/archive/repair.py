@@ -23,7 +23,7 @@ from lanternfish.archive.downloads import (
     real_path_of,
     record_folder_of,
 )
-from lanternfish.manifest import MerkleTree, ShareUri, shown
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
     REPLACED_FILES_FOLDER,
@@ -92,7 +92,7 @@ def files_possibly_edited_by_user(
         if file in unedited:
             return True
         old = known.get("/".join(file.path) if manifest.is_folder else "")
-        if not old or (old.size, MerkleTree(old.piece_hashes).root) != (file.size, file.root):
+        if not old or (old.size, old.root) != (file.size, file.root):
             return False
         return is_unmodified_since_hashing(LOCAL_DISK, path, old)
 
@@ -171,7 +171,7 @@ def refresh_saved_mtimes(download: LocalCollection) -> None:
     record, unedited = record_folder_of(download), {}
     with contextlib.suppress(OSError, StoreError):
         dates = ModificationTimes(LOCAL_DISK, record, download.manifest)
-        for file in download.files:
+        for file in dates.touched_since_record(download.files):
             path, (_, size, root) = real_path_of(download, file), download.manifest.files[file]
             if not ((entry := LOCAL_DISK.stat(path)) and dates.is_outdated(file, entry)):
                 continue

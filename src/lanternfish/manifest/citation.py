@@ -97,7 +97,10 @@ def _find_readings(text: str) -> list[Citation]:
     target = bodies[0] if bodies else ShareUri.find(text)
     head = format_uri(COLLECTION_URI_PREFIX, target) if isinstance(target, bytes) else str(target)
     spelling = "[^a-z0-9]*".join(filter(str.isalnum, head))
-    before, *tails = re.split(spelling, text.strip(), flags=re.IGNORECASE)
+    # Compiling that takes longer than all the rest of a request for a download.
+    before, *tails = (
+        ("", "") if text.strip() == head else re.split(spelling, text.strip(), flags=re.IGNORECASE)
+    )
     is_alone = not before and len(tails) == 1
     first, *others = [_read_tail(target, tail, is_alone) for tail in tails or [""]]
     if not (readings := [one for one in first if all(one in other for other in others)]):

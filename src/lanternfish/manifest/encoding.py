@@ -97,6 +97,11 @@ def recover_collection_name(remains: bytes) -> str | None:
     return name
 
 
+def is_name_unambiguous(tail: bytes) -> bool:
+    """Whether `recover_collection_name` is sure of an intact manifest. A name may imitate the encoding."""
+    return tail.count(_BEFORE_NAME) == 1
+
+
 class _Parser:
     def __init__(self, encoded: bytes) -> None:
         self._encoded = encoded

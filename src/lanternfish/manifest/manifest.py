@@ -8,6 +8,7 @@ from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from lanternfish.manifest import merkle
 from lanternfish.manifest.encoding import BadManifest, ManifestFile, decode_manifest, encode_manifest
@@ -33,7 +34,7 @@ class Manifest:
     """A parsed manifest, which lists a collection's files and maps them to pieces.
 
     A manifest is immutable, so threads may share it. Constructing one takes most of a second for 100,000
-    files.
+    files, and 30 MB. So `of`, `parse` and `build` return an equal one that is in use already.
     """
 
     def __init__(self, encoded: bytes) -> None:
@@ -54,15 +55,19 @@ class Manifest:
         self._lay_out()
 
     @classmethod
+    def of(cls, encoded: bytes) -> "Manifest":
+        return _IN_USE.get(encoded) or _IN_USE.setdefault(encoded, cls(encoded))
+
+    @classmethod
     def parse(cls, encoded: bytes, uri: ShareUri) -> "Manifest":
         if ShareUri.for_manifest(encoded) != uri:
             raise BadManifest("its list of files does not match the link")
-        return cls(encoded)
+        return cls.of(encoded)
 
     @classmethod
     def build(cls, name: str, files: Iterable[ManifestFile], *, is_folder: bool = True) -> "Manifest":
         """Builds a manifest from a list of files, applying the same checks that a downloader applies."""
-        return cls(encode_manifest(name, files, is_folder))
+        return cls.of(encode_manifest(name, files, is_folder))
 
     def _lay_out(self) -> None:
         for index, (_, size, _) in enumerate(self.files):
@@ -81,7 +86,7 @@ class Manifest:
                 if self.piece_count > MAX_PIECES_PER_COLLECTION:
                     raise BadManifest(f"it is larger than {MAX_PIECES_PER_COLLECTION * PIECE_SIZE >> 30} GiB")
             self._content[-1] += size
-            if size <= PIECE_SIZE:
+            if MERKLE_BLOCK_SIZE < size <= PIECE_SIZE:
                 self._leaves[-1] += leaf_hashes_size(size, size)
 
     def _run_of(self, piece: int) -> int:
@@ -139,6 +144,9 @@ class Manifest:
     def piece_hashes_size(self, piece: int) -> int:
         """Returns the size in bytes of the proof and leaf hashes at the start of a piece's parcel."""
         return self.parcel_size(piece) - self.piece_bytes(piece)
+
+
+_IN_USE = WeakValueDictionary[bytes, Manifest]()
 
 
 def leaf_hashes_size(span_size: int, file_size: int) -> int:

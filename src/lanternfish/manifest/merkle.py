@@ -1,6 +1,7 @@
 """The Merkle trees of BEP 52: SHA-256 over 16 KiB blocks, padded to a power of two with zero leaves.
 
-A row of hashes is always stored as one byte string, which takes a third of the memory of a list.
+A row of hashes is always stored as one byte string, which takes a third of the memory of a list. The helpers
+of `store/hashers.py` load this file by itself, so it imports only from the standard library.
 """
 
 from hashlib import sha256
@@ -34,6 +35,8 @@ def leaf_hashes(content: bytes | memoryview, *, in_parallel: bool = False) -> by
     With `in_parallel`, other threads run during each block. That suits whole files. Beside a busy
     event loop, getting the interpreter's lock back takes ten times as long as the block.
     """
+    if 0 < len(content) <= _MAX_BYTES_UNDER_LOCK:
+        return sha256(content).digest()
     view, row = memoryview(content), []
     step = MERKLE_BLOCK_SIZE if in_parallel else _MAX_BYTES_UNDER_LOCK
     for start in range(0, len(view), MERKLE_BLOCK_SIZE):
@@ -49,9 +52,16 @@ def piece_hash(row: bytes, file_size: int) -> bytes:
 
     For a file of a single piece, the piece hash is also the file's root hash.
     """
+    if file_size <= MERKLE_BLOCK_SIZE:
+        return row
     for level in range(min(PIECE_HEIGHT, tree_height(ceil_div(file_size, MERKLE_BLOCK_SIZE)))):
         row = _parents(row, level)
     return row
+
+
+def hash_piece(content: bytes | memoryview, file_size: int) -> bytes:
+    """Returns a piece's hash, for a caller that hashes whole files."""
+    return piece_hash(leaf_hashes(content, in_parallel=True), file_size)
 
 
 def root_from_proof(node: bytes, position: int, proof: bytes) -> bytes:

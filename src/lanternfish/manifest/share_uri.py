@@ -9,6 +9,7 @@ import hashlib
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import ClassVar
 
 from lanternfish.manifest.merkle import HASH_SIZE
@@ -67,6 +68,7 @@ class ShareUri:
         return format_uri(SHARE_URI_SCHEME, self.encode())
 
 
+@lru_cache(maxsize=64)  # Base 32 is slow, and the code that serves a link spells it again and again.
 def format_uri(scheme: str, body: bytes) -> str:
     return scheme + base64.b32encode(body + _checksum(scheme, body)).decode().rstrip("=").lower()
 

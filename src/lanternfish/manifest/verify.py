@@ -69,6 +69,8 @@ def verify_span(manifest: Manifest, span: FileSpan, content: bytes, proof: bytes
 
 def _proves(manifest: Manifest, span: FileSpan, row: bytes, proof: bytes) -> bool:
     file = manifest.files[span.file]
+    if file.size <= PIECE_SIZE and not proof:
+        return merkle.piece_hash(row, file.size) == file.root
     position = span.offset // PIECE_SIZE
     if not merkle.has_proper_padding(proof, position, merkle.ceil_div(file.size, PIECE_SIZE)):
         return False

@@ -10,19 +10,21 @@ new inode, or a date that has moved by a time zone, somebody has written it, and
 
 import contextlib
 import struct
+from array import array
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
+from lanternfish.store.disk import Disk, EntryKind, Examined, FileStat, examine_files, join_manifest_path
 from lanternfish.store.source import read_or_empty_if_damaged
 
 DATES_FILE = "dates"
 # The record has each file's modification time in nanoseconds, and then each one's inode number. Zero means
 # that the number is not known.
 _NUMBER = struct.Struct("<q")
+_GENERATION_SHIFT = 31  # An inode's generation is mixed into its number, since ext4 reuses a number at once.
 _FAT_TIME_STEP_NS = 10_000_000
 _TIME_ZONE_STEP_NS = 15 * 60 * 10**9
 _MAX_TIME_ZONE_SHIFT_NS = 26 * 3600 * 10**9  # From UTC-12 to UTC+14.
@@ -78,6 +80,7 @@ class ModificationTimes:
         self._draft, self._final = staging / "draft", join_manifest_path(staging.parent.parent, manifest.name)
         size = 2 * _NUMBER.size * len(manifest.files)
         self._stored = read_or_empty_if_damaged(disk, self._path, 0, size).ljust(size, b"\0")
+        self._numbers = array("q", (number for (number,) in _NUMBER.iter_unpack(self._stored)))
         self._saved = disk.stat(staging / "saved")
 
     def looks_edited(self, file: int, entry: FileStat) -> bool:
@@ -101,15 +104,29 @@ class ModificationTimes:
         """Whether a saved file's record should be renewed if the file is intact."""
         return self.looks_edited(file, entry) or any(self._drift(file, entry))
 
+    def touched_since_record(self, files: Sequence[int]) -> Iterator[int]:
+        """Yields the files, except saved ones that the disk shows to be as they were at the last record."""
+        record = self._disk.stat(self._path)
+        for file, found in self._examine(self._final, files):
+            if found and record and reports_writes(*found):
+                (entry, (inode, changed)), (date, number) = found, self._recorded(file)
+                is_same = entry.modified == date and (inode - number) % (1 << _GENERATION_SHIFT) == 0
+                if is_same and changed < record.modified:
+                    continue
+            yield file
+
     def record(self, verified: Mapping[int, FileStat | None]) -> None:
         """Records the modification times of verified files. The caller must sync the staging folder."""
-        numbers = bytearray(self._stored)
+        numbers, inodes = bytearray(self._stored), dict[int, int]()
+        for root in filter(self._disk.stat, (self._draft, self._final)):
+            for file, found in self._examine(root, [file for file in verified if not inodes.get(file)]):
+                if found and found[0] == verified[file]:
+                    inodes[file] = self._number(self._place(root, file), *found[1])
         for file, entry in verified.items():
             if entry:
-                inode = self._inode(self._draft, file, entry) or self._inode(self._final, file, entry)
                 date_at, inode_at = self._offsets(file)
                 _NUMBER.pack_into(numbers, date_at, entry.modified)
-                _NUMBER.pack_into(numbers, inode_at, inode)
+                _NUMBER.pack_into(numbers, inode_at, inodes.get(file, 0))
         if numbers != self._stored:
             self._disk.write(self._path, 0, bytes(numbers), len(numbers))
             self._disk.sync(self._path)
@@ -117,19 +134,19 @@ class ModificationTimes:
     def _offsets(self, file: int) -> tuple[int, int]:
         return _NUMBER.size * file, _NUMBER.size * (len(self._manifest.files) + file)
 
-    def _recorded(self, file: int) -> list[int]:
-        return [_NUMBER.unpack_from(self._stored, at)[0] for at in self._offsets(file)]
+    def _recorded(self, file: int) -> tuple[int, int]:
+        return self._numbers[file], self._numbers[len(self._manifest.files) + file]
 
     def _drift(self, file: int, entry: FileStat) -> tuple[int, bool]:
         """Returns how far a saved file's date has moved, and whether it is a new file."""
         date, inode = self._recorded(file)
-        is_replaced = bool(inode) and self._inode(self._final, file, entry) not in self._known_inodes
+        is_replaced = bool(inode) and self._inode(file, entry) not in self._known_inodes
         return date and entry.modified - date, is_replaced
 
     @cached_property
     def _known_inodes(self) -> set[int]:
         """Saved files that have only changed places were not written."""
-        return {0, *(self._recorded(file)[1] for file in range(len(self._manifest.files)))}
+        return {0, *self._numbers[len(self._manifest.files) :]}
 
     @cached_property
     def _drifts(self) -> Counter[tuple[int, bool]]:
@@ -140,14 +157,21 @@ class ModificationTimes:
                     drifts[self._drift(file, entry)] += 1
         return drifts
 
-    def _inode(self, root: Path, file: int, entry: FileStat) -> int:
-        """Returns 0 if the file is not below this root, or is on FAT, whose inode numbers do not last."""
+    def _examine(self, root: Path, files: Sequence[int]) -> Iterator[tuple[int, Examined | None]]:
+        paths = (self._manifest.files[file].path * self._manifest.is_folder for file in files)
+        return zip(files, examine_files(self._disk, root, paths, OSError), strict=True)
+
+    def _inode(self, file: int, entry: FileStat) -> int:
+        """Returns 0 if the saved file no longer has this entry."""
         with contextlib.suppress(OSError):
-            if self._disk.stat(place := self._place(root, file)) == entry:
-                inode, changed = self._disk.inode_and_ctime(place)
-                inode ^= self._disk.inode_generation(place) << 31  # ext4 reuses a number at once.
-                return inode % (1 << 63) if changed % _FAT_TIME_STEP_NS else 0
+            if self._disk.stat(place := self._place(self._final, file)) == entry:
+                return self._number(place, *self._disk.inode_and_ctime(place))
         return 0
+
+    def _number(self, place: Path, inode: int, changed: int) -> int:
+        """Returns 0 on FAT, whose inode numbers do not last."""
+        inode ^= self._disk.inode_generation(place) << _GENERATION_SHIFT
+        return inode % (1 << 63) if changed % _FAT_TIME_STEP_NS else 0
 
     def _place(self, root: Path, file: int) -> Path:
         return join_manifest_path(root, *self._manifest.files[file].path * self._manifest.is_folder)

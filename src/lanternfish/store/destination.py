@@ -180,7 +180,7 @@ class DownloadDestination:
     def stored_manifest(self) -> Manifest | None:
         """Returns the manifest kept in the staging folder, or None if it is missing or damaged."""
         encoded = self._stored()
-        return Manifest(encoded) if ShareUri.for_manifest(encoded) == self.uri else None
+        return Manifest.of(encoded) if ShareUri.for_manifest(encoded) == self.uri else None
 
     def _stored(self) -> bytes:
         require_disk_present(self._disk, self._staging)

@@ -1,10 +1,12 @@
 """The file-system operations that the store needs, and their implementation on a real disk."""
 
 import contextlib
+import itertools
 import os
 import sqlite3
 import stat
-from collections.abc import Callable, Iterable, Iterator
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple, Protocol
@@ -23,6 +25,9 @@ class EntryKind(Enum):
 
 _KINDS = {stat.S_IFREG: EntryKind.FILE, stat.S_IFDIR: EntryKind.FOLDER}
 _DATE_LIMIT_NS = 1 << 63
+# Each sync waits for the disk to empty its cache, and the system does that once for all that wait together.
+MAX_SYNCING_THREADS = 16
+MIN_PATHS_PER_SYNCING_THREAD = 32
 
 
 class FileStat(NamedTuple):
@@ -32,6 +37,9 @@ class FileStat(NamedTuple):
     size: int
     modified: int  # Always within a signed 64-bit integer, which spans the years 1677 to 2262.
     is_hidden: bool = False  # Whether it has the flag with which Windows and macOS hide a file.
+
+
+Examined = tuple[FileStat, tuple[int, int]]  # An entry's `stat` and `inode_and_ctime`.
 
 
 class Disk(Protocol):
@@ -74,6 +82,9 @@ class Disk(Protocol):
         """
 
     def sync(self, path: Path) -> None: ...
+
+    def sync_all(self, paths: Sequence[Path]) -> None:
+        """Syncs these files and folders in any order. It waits for no other program's writes."""
 
     def copy_permissions(self, original: Path, copy: Path, *, writable: bool = True) -> None:
         """Copies all that governs who may use a file or folder. With `writable`, its owner always may."""
@@ -128,6 +139,22 @@ def join_manifest_path(root: Path, *names: str) -> Path:
 def path_of_file(root: Path, manifest: Manifest, file: int) -> Path:
     """Returns where a file is in the collection at `root`. A lone file is `root` itself."""
     return join_manifest_path(root, *manifest.files[file].path) if manifest.is_folder else root
+
+
+def examine_files(
+    disk: Disk, root: Path, files: Iterable[tuple[str, ...]], *tolerated: type[OSError]
+) -> Iterator[Examined | None]:
+    """Yields what `Disk.examine` finds for each of these paths in a collection, or None if it is absent.
+
+    That costs a third of a `stat` and an `inode_and_ctime`. A lone file's path is empty. After a
+    `tolerated` error, the files of that folder count as absent.
+    """
+    for inside, paths in itertools.groupby(files, lambda parts: parts[:-1] if parts else None):
+        folder = root.parent if inside is None else join_manifest_path(root, *inside)
+        names, found = [system.to_disk_file_name(one[-1]) if one else root.name for one in paths], {}
+        with contextlib.suppress(*tolerated):
+            found = {name: (entry, identity) for name, entry, identity in disk.examine(folder, names)}
+        yield from map(found.get, names)
 
 
 def to_manifest_names(parts: Iterable[str]) -> tuple[str, ...]:
@@ -188,6 +215,27 @@ class LocalDisk:
 
     def sync(self, path: Path) -> None:
         system.fsync_path(path)
+
+    def sync_all(self, paths: Sequence[Path]) -> None:
+        waiting, errors = iter(paths), list[Exception]()
+
+        def sync_the_rest() -> None:
+            try:
+                while not errors and (path := next(waiting, None)):
+                    self.sync(path)
+            except Exception as error:
+                errors.append(error)
+
+        helpers = []
+        with contextlib.suppress(RuntimeError):  # The system has no more threads.
+            for _ in range(1, min(MAX_SYNCING_THREADS, len(paths) // MIN_PATHS_PER_SYNCING_THREAD)):
+                (helper := threading.Thread(target=sync_the_rest, daemon=True)).start()
+                helpers.append(helper)
+        sync_the_rest()
+        for helper in helpers:
+            helper.join()
+        if errors:
+            raise errors[0]
 
     def copy_permissions(self, original: Path, copy: Path, *, writable: bool = True) -> None:
         system.copy_permissions(original, copy, writable=writable)

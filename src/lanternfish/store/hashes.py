@@ -7,6 +7,7 @@ its recorded hashes until its owner vouches for it, even if it or a folder above
 
 import contextlib
 import hashlib
+import os
 from collections.abc import Collection, Container, Mapping
 from itertools import chain
 from pathlib import Path
@@ -14,9 +15,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from lanternfish.manifest import HASH_SIZE, shown
+from lanternfish import system
+from lanternfish.manifest import HASH_SIZE, Manifest, MerkleTree, shown
 from lanternfish.store.dates import is_same_date, reports_writes
-from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
+from lanternfish.store.disk import Disk, EntryKind, FileStat, examine_files, join_manifest_path
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, StoreError, hash_pieces, read_or_empty_if_damaged
 
 _CACHE_NAME_CHARACTERS = 32
@@ -31,6 +33,10 @@ class HashedFile(NamedTuple):
     # The inode number and inode change time, or None if only reading the file can tell what it holds.
     # The change time is inverted if the file was found to differ although the disk reported no write.
     identity: tuple[int, int] | None = None
+
+    @property
+    def root(self) -> bytes:
+        return MerkleTree(self.piece_hashes).root if len(self.piece_hashes) > HASH_SIZE else self.piece_hashes
 
     def fits(self, size: int, modified: int) -> bool:
         """Whether a file with this size and date shows no sign of having been edited."""
@@ -62,7 +68,21 @@ def hash_cache_path(cache: Path, root: Path, suffix: str = "") -> Path:
 
     Early releases used the path without a suffix. That file is still read, but never written.
     """
-    return cache / (hashlib.sha256(bytes(root)).hexdigest()[:_CACHE_NAME_CHARACTERS] + suffix)
+    return cache / _cache_name(str(root), suffix)
+
+
+def _cache_name(root: str, suffix: str) -> str:
+    return hashlib.sha256(os.fsencode(root)).hexdigest()[:_CACHE_NAME_CHARACTERS] + suffix
+
+
+def cached_paths_overlapping(disk: Disk, cache: Path, root: Path, manifest: Manifest) -> list[Path]:
+    """Returns a collection's files, and the folders in and above it, that have a cache of their own."""
+    files = [file.path for file in manifest.files] if manifest.is_folder else []
+    folders = {parts[:depth] for parts in {one[:-1] for one in files} for depth in range(1, len(parts) + 1)}
+    prefix = os.path.join(root, "")
+    inside = (prefix + os.sep.join(map(system.to_disk_file_name, parts)) for parts in chain(files, folders))
+    places = {_cache_name(place, ".files"): place for place in chain(inside, map(str, root.parents))}
+    return [Path(places[name]) for name, _, _ in disk.examine(cache, places)]
 
 
 def has_cached_hashes(disk: Disk, cache: Path, root: Path) -> bool:
@@ -190,18 +210,16 @@ def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
     Otherwise later corruption of that file would be taken for an edit.
     """
     known, refreshed = load_cached_hashes(disk, cache, root), {}
-    for key, old in known.items():
+    paths = (tuple(filter(None, key.split("/"))) for key in known)
+    for (key, old), found in zip(known.items(), examine_files(disk, root, paths, OSError), strict=True):
+        if not found or old.is_untouched(*found) or found[0][:2] != (EntryKind.FILE, old.size):
+            continue
         path = join_manifest_path(root, *filter(None, key.split("/")))
         with contextlib.suppress(OSError, StoreError):
-            entry = disk.stat(path)
-            if (
-                entry
-                and entry[:2] == (EntryKind.FILE, old.size)
-                and not is_unmodified_since_hashing(disk, path, old)
-            ):
+            if not is_unmodified_since_hashing(disk, path, old):
                 identity = disk.inode_and_ctime(path)
-                if _hash(disk, path, entry) == old.piece_hashes:
-                    refreshed[key] = old._replace(modified=entry.modified, identity=identity)
+                if _hash(disk, path, found[0]) == old.piece_hashes:
+                    refreshed[key] = old._replace(modified=found[0].modified, identity=identity)
     if refreshed:
         update_cached_hashes(disk, cache, root, refreshed)
 

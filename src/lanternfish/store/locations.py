@@ -17,7 +17,14 @@ from pathlib import Path
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, FileSpan, Manifest, MerkleTree, shown
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path, walk_folder_tree
+from lanternfish.store.disk import (
+    Disk,
+    EntryKind,
+    FileStat,
+    join_manifest_path,
+    path_of_file,
+    walk_folder_tree,
+)
 from lanternfish.store.removal import (
     delete_if_copy_exists,
     delete_working_files,
@@ -126,7 +133,7 @@ class FileLocations:
         folders, files = self.create_parent_folders(self.draft, empty), self._manifest.files
         for file in empty:
             self._disk.write(self.path_of(file), 0, b"", 0)
-        self.sync([*map(self.path_of, empty), *folders])
+        self._disk.sync_all([*map(self.path_of, empty), *folders])
         for file in selected:
             if files[file].size and file not in self.at_final_path:
                 draft = self._disk.stat(self.path_of(file))
@@ -171,18 +178,18 @@ class FileLocations:
         disk.sync(self.draft.parent)
 
     def path_under_root(self, root: Path, file: int) -> Path:
-        return root.joinpath(*self._parts(file))
+        return path_of_file(root, self._manifest, file)
 
-    def scan_existing_files(self, root: Path) -> tuple[dict[int, int], list[tuple[str, ...]]]:
-        """Returns the sizes of the collection's files under `root`, and the unrelated files there."""
+    def scan_existing_files(self, root: Path) -> tuple[dict[int, FileStat], list[tuple[str, ...]]]:
+        """Returns the entries of the collection's files under `root`, and the unrelated files there."""
         if not self._disk.stat(root):
             return {}, []
         files = {self._parts(file): file for file in range(len(self._manifest.files))}
         folders = _folders_above(files)
-        sizes, unrelated = {}, []
+        entries, unrelated = {}, []
         for parts, entry in walk_folder_tree(self._disk, root):
             if parts in files and entry.kind is EntryKind.FILE:
-                sizes[files[parts]] = entry.size
+                entries[files[parts]] = entry
             elif parts in files or (parts in folders and entry.kind is not EntryKind.FOLDER):
                 # The entry occupies a path that the collection needs. If it is a symbolic link, it could also
                 # redirect writes outside the destination.
@@ -195,9 +202,9 @@ class FileLocations:
             for parts in sorted(folders):
                 self._expect(root.joinpath(*parts), EntryKind.FOLDER)
             for parts, file in files.items():
-                if file not in sizes and (found := self._expect(root.joinpath(*parts), EntryKind.FILE)):
-                    sizes[file] = found.size
-        return sizes, unrelated
+                if file not in entries and (found := self._expect(root.joinpath(*parts), EntryKind.FILE)):
+                    entries[file] = found
+        return entries, unrelated
 
     def require_no_aliased_draft(self, files: Iterable[int]) -> None:
         """Raises StoreError if a name leads to another file or folder, as a short name can on Windows."""

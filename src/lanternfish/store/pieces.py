@@ -117,17 +117,18 @@ class PieceStore:
         self._last_stat: dict[int, FileStat | None] = {}
         # The small files as they were when they joined an audit that a read error has cut short.
         self._small_files_in_audit: dict[int, FileStat | None] = {}
-        drafts = self._scan_existing_files()
+        present = self._scan_existing_files()
         # Files saved earlier stay selected, so that they are fetched again if they turn out to be corrupted.
         if files is not None:
             self._files = sorted(locations.at_final_path.union(files))
         locations.load_nameless_files({*self._files})
-        self._refuse_if_edited(sorted(locations.at_final_path) if fetch_missing else self._files)
+        expected = sorted(locations.at_final_path) if fetch_missing else self._files
+        self._refuse_if_edited(
+            ModificationTimes(disk, self._staging, manifest).touched_since_record(expected)
+        )
         if locations.is_mending:
             self._take_back_sound_copies()
-        self._remember_stats(
-            file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE_SIZE
-        )
+        self._remember_stats(file for file in present if manifest.files[file].size > PIECE_SIZE)
 
     def _forget_pieces_that_have_left(self) -> None:
         """Saved files that went with their whole folder, or gave way to another edition, are not damaged."""
@@ -231,7 +232,7 @@ class PieceStore:
         for span, content in spans:
             if span.file in drafts:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
-        locations.sync([*drafts.values(), *folders])
+        self._disk.sync_all([*drafts.values(), *folders])
         replacing = [piece for piece in pieces if piece in self.unreadable]
         for piece in replacing:
             for span, content in self.manifest.unpack_parcel(piece, parcels[piece]):
@@ -443,16 +444,16 @@ class PieceStore:
         locations, files = self._locations, self.manifest.files
         with self._place.locked(), self._move_lock:
             locations.recover_interrupted_moves()
-            drafts = self._scan_existing_files()
             # Read the modification times before the audit. Otherwise an edit made just after the audit would
             # be recorded as the time of a verified file.
-            entries = {file: self._disk.stat(locations.path_of(file)) for file in self._files}
+            present = self._scan_existing_files()
+            entries = {f: present.get(f) or self._disk.stat(locations.path_of(f)) for f in self._files}
             small = {file: entry for file, entry in entries.items() if files[file].size <= PIECE_SIZE}
             for file, entry in entries.items():
                 if file in small:
                     if not (entry and entry == self._small_files_in_audit.get(file)):
                         self._mark_for_audit(file)
-                elif file not in locations.at_final_path and drafts.get(file) != files[file].size:
+                elif file not in locations.at_final_path and not (entry and entry.size == files[file].size):
                     self._mark_for_audit(file)
             self._small_files_in_audit = small
             self._mark_changed_for_audit(self._last_stat)
@@ -508,8 +509,8 @@ class PieceStore:
             self.replaced = kept.parent.parent if self.replaced else kept
         self._update = None
 
-    def _scan_existing_files(self) -> dict[int, int]:
-        """Scans the final path and the staging folder, and returns the sizes of the unfinished files.
+    def _scan_existing_files(self) -> dict[int, FileStat]:
+        """Scans the final path and the staging folder, and returns the entry of each file in either.
 
         Raises StoreError if the final path holds data that this download did not save and that does not match
         the manifest.
@@ -545,8 +546,8 @@ class PieceStore:
             if not (ours or is_recorded):
                 raise locations.path_occupied_error(locations.final.joinpath(*unrelated[0]))
             self._refuse_if_superseded()
-        for file, size in found.items():
-            if size != files[file].size:
+        for file, entry in found.items():
+            if entry.size != files[file].size:
                 if file not in ours:
                     raise locations.path_occupied_error(locations.path_under_root(locations.final, file))
                 if not self._repair:
@@ -560,7 +561,7 @@ class PieceStore:
             if file in drafts:
                 delete_working_files(self._disk, locations.path_under_root(locations.draft, file))
         locations.at_final_path = set(found)
-        return drafts
+        return drafts | found
 
     def _adopt(self, files: list[int], found: Collection[int]) -> None:
         """Verifies files that were already at the final path, and records their pieces as stored."""
@@ -589,7 +590,7 @@ class PieceStore:
             if all(span.file in found for span in manifest.file_spans(piece))
         }
         if files:
-            locations.sync(locations.path_under_root(locations.final, file) for file in files)
+            self._disk.sync_all([locations.path_under_root(locations.final, file) for file in files])
             locations.sync(locations.parent_folders(locations.final, files))
             # Without their dates, an edit of these files would be taken for corruption, and undone.
             ModificationTimes(self._disk, self._staging, manifest).record(entries)

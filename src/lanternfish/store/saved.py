@@ -5,15 +5,17 @@ Both can be read without the download's lock, so a collection can be verified wh
 
 import contextlib
 import hashlib
+import os
 import re
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypedDict
 
+from lanternfish import system
 from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, ShareUri, shown
-from lanternfish.manifest.encoding import recover_collection_name
-from lanternfish.manifest.names import invalid_name_reason
+from lanternfish.manifest.encoding import is_name_unambiguous, recover_collection_name
+from lanternfish.manifest.names import file_name_collision_key, invalid_name_reason
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path, path_of_file
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.source import (
@@ -37,6 +39,12 @@ LINEAGE_FILE = "lineage"
 LINEAGE_BYTES = 8
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
 _NAME_TAIL_BYTES = 512  # The collection's name lies within this many bytes of the end of an encoded manifest.
+_SMALL_MANIFEST_BYTES = 1 << 16  # Reading this much costs little more than reading its end.
+
+# A record's name is a hash of its manifest, so its collection's name never changes. This has that name's
+# `file_name_collision_key` for each record that was read, so that one download need not read all the others.
+_NAME_KEYS: dict[str, str] = {}
+MAX_REMEMBERED_NAMES = 1 << 16  # Beyond this, all are forgotten, and are read again.
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,10 +122,15 @@ def name_of_former_edition(disk: Disk, staging: Path) -> str | None:
     # Some also left a lineage, which can be matched if this was the first edition to be saved there.
     lineage = lineage_after(staging.name.encode())
     with contextlib.suppress(OSError):
-        for record in download_records_in_folder(staging.parent.parent, disk):
-            is_next = record.saved and edition_identity(disk, record.path) == record.path.name + lineage.hex()
-            if is_next and (manifest := record.manifest()):
-                return manifest.name
+        files = (os.path.join(id, LINEAGE_FILE) for id in record_names_in(staging.parent.parent, disk))
+        for other in [(staging.parent / file).parent for file, *_ in disk.examine(staging.parent, files)]:
+            is_next = edition_identity(disk, other) == other.name + lineage.hex()
+            if (
+                is_next
+                and disk.stat(other / "saved")
+                and (found := DownloadRecord(disk, other, None).manifest())
+            ):
+                return found.name
     return None
 
 
@@ -185,38 +198,30 @@ def unmark_other_saved_editions(disk: Disk, staging: Path, name: str) -> None:
     The markers' modification times also show which edition is the latest, but those times do not survive
     copying the folder.
     """
-    for record in download_records_in_folder(staging.parent.parent, disk):
-        if record.saved and record.path != staging and (entry := disk.stat(record.path / "manifest")):
-            tail = read_or_empty_if_damaged(
-                disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL_BYTES), _NAME_TAIL_BYTES
-            )
-            if (
-                recover_collection_name(tail) == name
-                and read_staging_format_version(disk, record.path) <= STAGING_FORMAT_VERSION
-            ):
-                with contextlib.suppress(OSError):  # Recovery must work on a full disk.
-                    record_former_edition(disk, record.path, name)
-                delete_working_files(disk, record.path / "saved")
-                disk.sync(record.path)
+    for record in download_records_in_folder(staging.parent.parent, disk, named=name):
+        if (
+            record.saved
+            and record.path != staging
+            and record.collection_name() == name
+            and read_staging_format_version(disk, record.path) <= STAGING_FORMAT_VERSION
+        ):
+            with contextlib.suppress(OSError):  # Recovery must work on a full disk.
+                record_former_edition(disk, record.path, name)
+            delete_working_files(disk, record.path / "saved")
+            disk.sync(record.path)
 
 
 def download_saved_at_path(path: Path, disk: Disk = LOCAL_DISK, *, since: int = 0) -> LocalCollection | None:
     """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
-    return next(
-        (
-            collection
-            for collection in downloads_saved_in_folder(path.parent, disk, since)
-            if collection.path == path
-        ),
-        None,
-    )
+    saved = downloads_saved_in_folder(path.parent, disk, since, named=path.name)
+    return next((collection for collection in saved if collection.path == path), None)
 
 
 def downloads_saved_in_folder(
-    folder: Path, disk: Disk = LOCAL_DISK, since: int = 0
+    folder: Path, disk: Disk = LOCAL_DISK, since: int = 0, *, named: str | None = None
 ) -> Iterator[LocalCollection]:
     """Yields the downloads that were saved in a folder, most recent first."""
-    for record in download_records_in_folder(folder, disk):
+    for record in download_records_in_folder(folder, disk, named=named):
         if (
             not record.saved
             or record.saved <= since
@@ -238,11 +243,27 @@ class DownloadRecord:
     def manifest(self) -> Manifest | None:
         """Returns the stored manifest, or None if its hash does not match the staging folder's name."""
         encoded = read_or_empty_if_damaged(self.disk, self.path / "manifest", 0, MAX_MANIFEST_BYTES)
-        return (
-            Manifest(encoded)
-            if staging_folder_name(ShareUri.for_manifest(encoded)) == self.path.name
-            else None
-        )
+        return Manifest.of(encoded) if self._is_own(encoded) else None
+
+    def collection_name(self) -> str | None:
+        """Returns the name at the end of the manifest, even if the rest is damaged. Nothing is parsed."""
+        path = self.path / "manifest"
+        size = entry.size if (entry := self.disk.stat(path)) else 0
+        start = 0 if size <= _SMALL_MANIFEST_BYTES else size - _NAME_TAIL_BYTES
+        self._is_own(encoded := read_or_empty_if_damaged(self.disk, path, start, size - start))
+        return recover_collection_name(encoded[-_NAME_TAIL_BYTES:])
+
+    def _is_own(self, encoded: bytes) -> bool:
+        """Whether this is the record's intact manifest, whose name is then remembered."""
+        if staging_folder_name(ShareUri.for_manifest(encoded)) != self.path.name:
+            return False
+        if len(_NAME_KEYS) >= MAX_REMEMBERED_NAMES:
+            _NAME_KEYS.clear()
+        if is_name_unambiguous(tail := encoded[-_NAME_TAIL_BYTES:]) and (
+            name := recover_collection_name(tail)
+        ):
+            _NAME_KEYS[self.path.name] = file_name_collision_key(name)
+        return True
 
     def collection(self) -> LocalCollection | None:
         """Returns the collection with those of its files that have been saved."""
@@ -260,22 +281,33 @@ def records_saved_under_name(path: Path, disk: Disk = LOCAL_DISK) -> list[Downlo
     """Returns the records of the downloads that were saved at this path, most recent first."""
     return [
         record
-        for record in download_records_in_folder(path.parent, disk)
+        for record in download_records_in_folder(path.parent, disk, named=path.name)
         if record.saved and (manifest := record.manifest())
         if join_manifest_path(path.parent, manifest.name) == path
     ]
 
 
-def download_records_in_folder(folder: Path, disk: Disk = LOCAL_DISK) -> list[DownloadRecord]:
-    """Returns a folder's download records, most recently saved first, and unfinished downloads last."""
+def download_records_in_folder(
+    folder: Path, disk: Disk = LOCAL_DISK, *, named: str | None = None
+) -> list[DownloadRecord]:
+    """Returns a folder's download records, most recently saved first, and unfinished downloads last.
+
+    With `named`, it may leave out those of collections that cannot have that name on disk.
+    """
     parent, records = folder / STAGING_FOLDER, []
-    entry = disk.stat(parent)
-    for name in disk.list_folder(parent) if entry and entry.kind is not EntryKind.FILE else []:
-        # Skip the folders used for repairs and for replaced files, which are not download records.
-        if _RECORD_NAME.fullmatch(name):
-            saved = disk.stat(parent / name / "saved")
-            records.append(DownloadRecord(disk, parent / name, saved and max(1, saved.modified)))
+    key = named and file_name_collision_key(system.from_disk_file_name(named))
+    for id in record_names_in(folder, disk):
+        if not key or _NAME_KEYS.get(id, key) == key:
+            saved = disk.stat(parent / id / "saved")
+            records.append(DownloadRecord(disk, parent / id, saved and max(1, saved.modified)))
     return sorted(records, key=lambda record: (record.saved or 0, record.path.name), reverse=True)
+
+
+def record_names_in(folder: Path, disk: Disk) -> list[str]:
+    """Returns the names of a folder's download records, without those for repairs and replaced files."""
+    entry = disk.stat(parent := folder / STAGING_FOLDER)
+    listed = disk.list_folder(parent) if entry and entry.kind is not EntryKind.FILE else []
+    return [*filter(_RECORD_NAME.fullmatch, listed)]
 
 
 def note_answered_request(staging: Path, id: str, round: int) -> None:

@@ -44,6 +44,8 @@ from lanternfish.store.source import (
     require_disk_present,
 )
 
+MAX_BYTES_HASHED_BEFORE_CHECK = 256 << 20  # Less is hashed so soon that its manifest is checked only once.
+
 
 @dataclass(frozen=True, slots=True)
 class ChangedFiles:
@@ -76,10 +78,10 @@ class SharedPath:
         self._trees: dict[bytes, MerkleTree] = {}
         files = []
         for key, hashed in hashes.items():
-            tree = MerkleTree(hashed.piece_hashes)
-            files.append(ManifestFile(tuple((key or name).split("/")), hashed.size, tree.root))
-            if hashed.size > PIECE_SIZE:
-                self._trees[tree.root] = tree
+            if len(content := hashed.piece_hashes) > HASH_SIZE:
+                tree = MerkleTree(hashed.piece_hashes)
+                self._trees[content := tree.root] = tree
+            files.append(ManifestFile(tuple((key or name).split("/")), hashed.size, content))
         self.manifest = _build_manifest(root, name, files, "" not in hashes)
         # `_dates` has each file's modification time when it was last known to match the manifest. `_edited`
         # has the modification times at which files were found not to match.
@@ -113,9 +115,10 @@ class SharedPath:
         entries = selection.files
         # Build a manifest without hashes first, so that an invalid one is refused now rather than after
         # hours of hashing.
-        blank = bytes(HASH_SIZE)
-        unhashed = (ManifestFile(parts or (name,), entry.size, blank) for parts, entry in entries.items())
-        _build_manifest(root, name, unhashed, () not in entries)
+        if sum(entry.size for entry in entries.values()) > MAX_BYTES_HASHED_BEFORE_CHECK:
+            blank = bytes(HASH_SIZE)
+            unhashed = (ManifestFile(parts or (name,), entry.size, blank) for parts, entry in entries.items())
+            _build_manifest(root, name, unhashed, () not in entries)
         hashes, in_doubt, to_cache = hash_files(disk, root, entries, cache)
         # A file that is in doubt, unreadable or just written to is not as its record has it.
         is_settled = [one.identity for one in hashes.values()] == selection.identities

@@ -7,6 +7,7 @@ from typing import Protocol
 
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store.disk import Disk, EntryKind
+from lanternfish.store.hashers import HASHERS
 from lanternfish.store.retrying_reader import RetryingReader
 
 FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
@@ -89,8 +90,9 @@ def read_or_empty_if_damaged(
 
 def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
     """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
-    pieces = (read_exactly(disk, path, at, min(PIECE_SIZE, size - at)) for at in range(0, size, PIECE_SIZE))
-    return b"".join(merkle.piece_hash(merkle.leaf_hashes(piece, in_parallel=True), size) for piece in pieces)
+    if size <= PIECE_SIZE:
+        return merkle.hash_piece(read_exactly(disk, path, 0, size), size) if size else b""
+    return HASHERS.hash_file(lambda at: read_exactly(disk, path, at, min(PIECE_SIZE, size - at)), size)
 
 
 def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:

@@ -100,7 +100,7 @@ def trim_draft(disk: Disk, draft: LocalCollection, saved: Container[tuple[int, b
     files, locations = draft.manifest.files, _locations(disk, draft)
     last = {
         file
-        for file, size in locations.scan_existing_files(draft.path)[0].items()
+        for file, (_, size, *_) in locations.scan_existing_files(draft.path)[0].items()
         if 0 < size == files[file].size and files[file][1:] not in saved
         if MerkleTree(hash_pieces(disk, draft.path_of(file), size)).root == files[file].root
     }

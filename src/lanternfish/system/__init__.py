@@ -9,6 +9,7 @@ win32.py                the calls of Windows that Python does not offer
 """
 
 import contextlib
+import errno
 import os
 import sqlite3
 import stat
@@ -99,6 +100,18 @@ def has_hidden_flag(found: os.stat_result) -> bool:
     """Whether macOS or Windows has been told to hide a file. Linux has no such flag."""
     flags, attributes = getattr(found, "st_flags", 0), getattr(found, "st_file_attributes", 0)
     return bool(flags & stat.UF_HIDDEN or attributes & stat.FILE_ATTRIBUTE_HIDDEN)
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
+def create_memory_file(size: int) -> int:
+    """Returns the descriptor of a nameless file that is on no disk. Only Linux has those."""
+    if sys.platform != "linux":
+        raise OSError(errno.ENOSYS, "this system has no files in memory")
+    os.ftruncate(file := os.memfd_create("lanternfish"), size)
+    return file
 
 
 def ensure_owner_only_file(path: Path) -> None:

@@ -33,6 +33,7 @@ _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its targe
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
+_OPEN_FLAGS = os.O_NOFOLLOW | os.O_NONBLOCK  # A named pipe in a file's place must not hang the thread.
 _COPYFILE_ACL, _COPYFILE_XATTR = 1, 4
 _ACCESS_LIST, _DEFAULT_LIST = "system.posix_acl_access", "system.posix_acl_default"
 _ATTRIBUTES_OF_CONTENT = {"security.capability", "security.ima", "security.evm"}
@@ -102,12 +103,18 @@ def _birth_time_ns(file: int) -> int:
 
 def inode_generation(path: Path) -> int:
     """Returns a number that tells apart the files which have had one inode number in turn, or else 0."""
-    with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
-        if sys.platform == "linux":
-            with contextlib.suppress(OSError):
-                return int.from_bytes(fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(8))[:4], sys.byteorder)
-            return _birth_time_ns(file) % (1 << 32)  # overlayfs shows only this.
-    return 0
+    if sys.platform != "linux":
+        return 0
+    try:
+        file = os.open(path, os.O_RDONLY | _OPEN_FLAGS)
+    except OSError:
+        return 0
+    try:
+        return int.from_bytes(fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(8))[:4], sys.byteorder)
+    except OSError:
+        return _birth_time_ns(file) % (1 << 32)  # overlayfs shows only this.
+    finally:
+        os.close(file)
 
 
 def copy_ownership(original: Path, new: Path) -> None:
@@ -184,8 +191,11 @@ def _copy_attributes(original: Path, file: int) -> bool:
 
 
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
-    with _opened(path, os.O_RDONLY) as file:
+    file = os.open(path, os.O_RDONLY | _OPEN_FLAGS)  # `_opened` would add half to a small file's cost.
+    try:
         return os.pread(file, size, offset)
+    finally:
+        os.close(file)
 
 
 def write_file_at_offset(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
@@ -198,7 +208,7 @@ def write_file_at_offset(path: Path, offset: int, content: bytes | memoryview, l
         written = 0
         while written < len(content):
             written += os.pwrite(file, content[written:], offset + written)
-        if offset + written == length:
+        if offset + written == length and not (written and os.lseek(file, 0, os.SEEK_END) == length):
             os.ftruncate(file, length)
         if hasattr(_LIBC, "sync_file_range"):
             # Writeback starts now, so that the syncs of a whole batch of files overlap instead of each
@@ -577,8 +587,7 @@ def _opened_unless_linked(new: Path) -> Iterator[int]:
 
 @contextlib.contextmanager
 def _opened(path: Path, flags: int) -> Iterator[int]:
-    # O_NONBLOCK stops the thread from hanging if a named pipe has been put in the file's place.
-    file = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o666)
+    file = os.open(path, flags | _OPEN_FLAGS, 0o666)
     try:
         yield file
     finally:
