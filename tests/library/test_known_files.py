@@ -4,12 +4,13 @@ import os
 import shutil
 import sqlite3
 import time
+from unittest.mock import Mock
 
 import pytest
 
 from lanternfish import system
 from lanternfish.client.tasks.fixity_check import FixityCheck
-from lanternfish.library import links
+from lanternfish.library import known_files, links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions, ShareRequest
 from lanternfish.manifest import PIECE_SIZE
@@ -124,6 +125,19 @@ def test_volumes_that_were_unpacked_together_are_not_copies_of_each_other(tmp_pa
     time.sleep(CLOCK_TICK_S)
     for volume in volumes:
         assert check(library, shutil.copytree(volume, tmp_path / "copy" / volume.name))["first"]
+
+
+def test_namesakes_are_read_once_for_all_the_files_that_have_their_name(tmp_path, library, monkeypatch):
+    first, second = (
+        put(tmp_path / one, {f"{n}/tape": f"{one}{n:02}".encode() for n in range(30)}) for one in "ab"
+    )
+    for path in tmp_path.glob("?/*/tape"):
+        set_date(path, 10**18)
+    time.sleep(CLOCK_TICK_S)
+    share(library, first)
+    monkeypatch.setattr(known_files, "is_date_of_copy", compare := Mock(wraps=known_files.is_date_of_copy))
+    share(library, second)
+    assert compare.call_count == 30
 
 
 def test_a_backup_from_before_the_record_is_recognised_by_its_intact_pieces(tmp_path, library):

@@ -29,7 +29,7 @@ def size_of(content: ContentId) -> int:
 
 
 def content_of_hashed(file: HashedFile) -> ContentId:
-    return content_id(file.size, MerkleTree(file.piece_hashes).root)
+    return content_id(file.size, file.root)
 
 
 def read_content(path: Path, stat: FileStat, known: HashedFile | None = None) -> ContentId | None:

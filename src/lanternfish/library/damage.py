@@ -16,16 +16,10 @@ from lanternfish.library.known_files import KnownFiles
 from lanternfish.library.questions import CODE_SEPARATOR, damage_question
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.wording import MAX_NAMES_SHOWN
-from lanternfish.manifest import MerkleTree, shown
+from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
-from lanternfish.store.hashes import (
-    HashedFile,
-    HashesByPath,
-    has_cached_hashes,
-    load_cached_hashes,
-    with_moved_records,
-)
+from lanternfish.store.hashes import HashedFile, HashesByPath, load_cached_hashes, with_moved_records
 from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
@@ -73,23 +67,17 @@ def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
 
 
 def contradicted_records(
-    cache: Path, found: SharedPath, new: dict[Path, HashedFile], others: Iterable[SharedPath]
+    cache: Path, new: dict[Path, HashedFile], cached: Iterable[Path], others: Iterable[SharedPath]
 ) -> Iterator[tuple[Path, Path]]:
     """Yields each of a path's `new` files that is in doubt by another path's record, with that other path.
 
-    Whether that path was shared or only checked, it has a hash cache. The `others` links stand in for a cache
+    Whether that path was shared or only checked, it is `cached`. The `others` links stand in for a cache
     that has been lost. Only the home is read, since the other paths' disks may hang.
     """
     linked = {link.path: link for link in others}
-    tops = {*new}
-    for folder in {place.parent for place in new}:
-        tops.update((folder, *folder.parents))
-    recorded = (
-        top for top in tops - {found.path} if top in linked or has_cached_hashes(LOCAL_DISK, cache, top)
-    )
-    for top in sorted(recorded):
-        cached = load_cached_hashes(LOCAL_DISK, cache, top)
-        for record in cached, linked[top].file_hashes() if top in linked else {}:
+    for top in sorted({*cached, *linked}) if new else ():
+        hashes = load_cached_hashes(LOCAL_DISK, cache, top)
+        for record in hashes, linked[top].file_hashes() if top in linked else {}:
             familiar = {one.piece_hashes for one in record.values()}
             for place, old in by_place(top, record).items():
                 if (
@@ -154,10 +142,8 @@ class KnownDamage:
         for place, old in self._recorded.items():
             with contextlib.suppress(OSError):
                 state = LOCAL_DISK.stat(place), LOCAL_DISK.inode_and_ctime(place)
-                root = MerkleTree(old.piece_hashes).root
-                if state != self._as_read.get(place) and matches_merkle_root(
-                    LOCAL_DISK, place, old.size, root
-                ):
+                is_new = state != self._as_read.get(place)
+                if is_new and matches_merkle_root(LOCAL_DISK, place, old.size, old.root):
                     del remaining[place]
                 self._as_read[place] = state
         self._recorded = remaining

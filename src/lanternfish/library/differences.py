@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from lanternfish.archive.inventory import place_of
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.damage import Survey
@@ -22,7 +23,7 @@ from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import FileSelectionRules, join_manifest_path
+from lanternfish.store import FileSelectionRules
 from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import FileSelection, join_truncated
 
@@ -112,15 +113,14 @@ class Comparer:
         """
         old_rules, (rules, selection, _) = self._old_rules(id, root), selected
         stamps, differences, released, absent = [], [], [], dict(previous)
-        left_out = self._left_out_of(Path(root), {} if lists_all else previous)
+        left_out = self._left_out_of(top := Path(root), {} if lists_all else previous)
         for parts, stat in sorted(selection.files.items()):
-            name, path = "/".join(parts), join_manifest_path(Path(root), *parts)
-            old, content = absent.pop(name, None), survey.contents.get(name)
-            if is_vouched and path in survey.in_doubt:
-                content = survey.in_doubt[path]
+            old, content = absent.pop(name := "/".join(parts), None), survey.contents.get(name)
+            if is_vouched and (present := survey.in_doubt.get(place_of(top, name))):
+                content = present
                 stamps.append(_stamp(name, stat.size, stat.modified, _VOUCHED + content))
             elif not content and ((old and old.size == stat.size) or stat.size in self._withdrawn_sizes):
-                content = read_content(path, stat)
+                content = read_content(place_of(top, name), stat)
             if content and content in self._withdrawn:
                 released.append(content)
             is_same = bool(old and content == content_of_hashed(old))
@@ -131,7 +131,7 @@ class Comparer:
             elif is_same and not lists_all:
                 stamps.append(_stamp(name, stat.size, stat.modified, content))
                 continue
-            elif any(map(path.is_relative_to, left_out)):
+            elif left_out and any(map(place_of(top, name).is_relative_to, left_out)):
                 remark = "which you had left out"
             elif is_strict and not is_same and self._excluded.resembles_excluded(root, parts, stat):
                 remark = "like a file that you have excluded"
@@ -139,12 +139,11 @@ class Comparer:
                 remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))
             former_size = old.size if old and not is_same else None
-            differences.append(Difference(path, name, stat.size, stat.modified, former_size, remark))
+            differences.append(Difference(top, name, stat.size, stat.modified, former_size, remark))
         gone = {tuple(filter(None, name.split("/"))): name for name in sorted(absent)}
         for (parts, name), hidden in zip(gone.items(), selection.hidden_above(gone), strict=True):
             if not (hidden or (parts and rules.excludes(parts))):
-                path = join_manifest_path(Path(root), *parts)
-                differences.append(Difference(path, name, None, 0, absent[name].size))
+                differences.append(Difference(top, name, None, 0, absent[name].size))
         stamps += (_stamp_of_presence(name) for name in previous if name not in absent)
         return Comparison(b"".join(stamps), tuple(differences), tuple(released), survey)
 

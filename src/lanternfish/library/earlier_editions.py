@@ -14,9 +14,15 @@ from lanternfish.library.database import Database
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
-from lanternfish.store import LOCAL_DISK, LocalCollection, downloads_saved_in_folder, staging_folder_name
+from lanternfish.store import (
+    LOCAL_DISK,
+    STAGING_FOLDER,
+    LocalCollection,
+    downloads_saved_in_folder,
+    staging_folder_name,
+)
 from lanternfish.store.place import edition_saved_as, settle_places_in, sole_collection_saved_in, successor_of
-from lanternfish.store.saved import download_records_in_folder, edition_identity
+from lanternfish.store.saved import edition_identity, record_names_in
 from lanternfish.store.unfinished import drafts_in_folder
 
 
@@ -54,11 +60,11 @@ def with_earlier_edition(database: Database, request: DownloadRequest) -> Downlo
         return replace(request, update=False)
     folder, uri = LOCAL_DISK.resolve(Path(request.to)), ShareUri.parse(request.link)
     if not request.update:
-        # Most downloads have nothing to take over, and need not wait for the database.
-        others = (
-            one for one in download_records_in_folder(folder) if one.path.name != staging_folder_name(uri)
-        )
-        if not any(LOCAL_DISK.stat(one.path / "draft") for one in others):
+        # Most downloads have nothing to take over. Only a daemon need not wait for its database to say so.
+        if database.for_daemon and not SubscriptionTable(database).find_earlier_editions(request.link):
+            return request
+        others = {*record_names_in(folder, LOCAL_DISK)} - {staging_folder_name(uri)}
+        if not any(LOCAL_DISK.stat(folder / STAGING_FOLDER / one / "draft") for one in others):
             return request
     settle_places_in(folder)
     if (listed := find_earlier_edition(database, request.link, folder)) and (

@@ -21,7 +21,7 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.records import IssuedLink, SharedPathRecord, hashed_record_key
 from lanternfish.library.wording import MAX_NAMES_SHOWN
-from lanternfish.manifest import MerkleTree, ShareUri, shown
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.store import LOCAL_DISK, FileSelectionRules, LocalCollection, SharedPath, staging_folder_name
 from lanternfish.store.selection import join_truncated
 
@@ -59,7 +59,7 @@ def load_inventory(database: Database, choices: LibrarySnapshot, root: str, *typ
 
 def _earlier_link(database: Database, issued: IssuedLink) -> EarlierLink:
     hashes = database.file_hashes_of_link(issued.document)
-    files = {name: (one.size, MerkleTree(one.piece_hashes).root) for name, one in hashes.items()}
+    files = {name: (one.size, one.root) for name, one in hashes.items()}
     id = staging_folder_name(ShareUri.parse(issued.link))
     return EarlierLink(id, issued.name, files, issued.by_person, bool(issued.download))
 

@@ -7,29 +7,14 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.damage import (
-    by_place,
-    contradicted_records,
-    hashes_of_latest_link,
-)
+from lanternfish.library.damage import by_place, contradicted_records, hashes_of_latest_link
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.link_documents import (
-    make_issued_link_record,
-    rebuild_legacy_link,
-)
+from lanternfish.library.link_documents import make_issued_link_record, rebuild_legacy_link
 from lanternfish.library.records import IssuedLink, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store import (
-    KEEP_STORED_RULES,
-    LOCAL_DISK,
-    FileSelectionRules,
-    LocalCollection,
-    SharedPath,
-)
-from lanternfish.store.hashes import (
-    restore_cached_hashes,
-)
+from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules, LocalCollection, SharedPath
+from lanternfish.store.hashes import cached_paths_overlapping, restore_cached_hashes
 
 
 def describe_corruption_known_to_other_shares(
@@ -39,7 +24,9 @@ def describe_corruption_known_to_other_shares(
 
     Content that the owner has given out or confirmed is exempt.
     """
-    others, hashes = [*_latest_shares_overlapping(library, found.path)], found.file_hashes()
+    cache, others = library.home.ensure_folder("hashes"), [*_latest_shares_overlapping(library, found.path)]
+    cached = cached_paths_overlapping(LOCAL_DISK, cache, found.path, found.manifest)
+    hashes = found.file_hashes() if cached or others else {}
     for key in confirmed:
         hashes.pop(key, None)
     for link in earlier:
@@ -52,7 +39,7 @@ def describe_corruption_known_to_other_shares(
         for place, old in by_place(link.path, link.file_hashes()).items():
             if place in new and new[place].piece_hashes == old.piece_hashes:
                 del new[place]
-    for place, other in contradicted_records(library.home.ensure_folder("hashes"), found, new, others):
+    for place, other in contradicted_records(cache, new, cached, others):
         return (
             f"{shown(place)} changed while the size and date did not, which usually means corruption."
             f" Repair it with `lanternfish verify {system.quote_for_shell(str(other))}`. If it is an"

@@ -17,22 +17,35 @@ import hashlib
 import sqlite3
 import threading
 import zlib
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache, partial
+from itertools import chain, islice
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from lanternfish import system
-from lanternfish.archive.downloads import files_with_saved_size_and_mtime, real_path_of
+from lanternfish.archive.inventory import place_of
 from lanternfish.library.contents import ContentId, content_id, content_of_hashed, size_of
 from lanternfish.library.database import Database
 from lanternfish.manifest import HASH_SIZE, MAX_MANIFEST_BYTES
 from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
-from lanternfish.store.dates import DATES_FILE, is_date_of_copy, is_same_date, phase_of, phases_of_original
+from lanternfish.store import LOCAL_DISK, SharedPath
+from lanternfish.store.dates import (
+    DATES_FILE,
+    ModificationTimes,
+    is_date_of_copy,
+    is_same_date,
+    phase_of,
+    phases_of_original,
+)
+from lanternfish.store.disk import examine_files
 from lanternfish.store.hashes import (
     HashedFile,
     HashesByPath,
@@ -52,6 +65,8 @@ MAX_INDEX_BYTES_FOR_MIRRORS = 256 << 20
 _PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_FULL, sqlite3.SQLITE_CANTOPEN
 _SAMPLED_PIECES = 8
 _SAMPLE_BYTES = 4
+_TRAITS_PER_QUERY = 400
+_LISTED_TRAITS = "SELECT column1 FROM (VALUES {}) WHERE EXISTS (SELECT 1 FROM files WHERE trait = column1)"
 _SCHEMA = """
 PRAGMA synchronous = OFF;
 CREATE TABLE IF NOT EXISTS sources (checksum PRIMARY KEY) WITHOUT ROWID;
@@ -59,6 +74,7 @@ CREATE TABLE IF NOT EXISTS files (
     trait, size, phase, content, modified, fingerprint, crc,
     PRIMARY KEY (trait, size, phase, content, modified)
 ) WITHOUT ROWID;
+BEGIN;
 """
 
 
@@ -146,18 +162,20 @@ class KnownFiles:
 
     def find_altered(self, found: SharedPath) -> dict[Path, ContentId]:
         """Returns the present content of each newly hashed file that is known with other content only."""
-        cached, present = load_cached_hashes(LOCAL_DISK, self._cache, found.path), {}
-        for key, file in found.unsaved_hashes.items():
-            if file.identity and not (key in cached and cached[key].piece_hashes == file.piece_hashes):
-                present[key] = _fingerprint(key or _name_of(found.path), file, file.identity[1])
-        altered: list[str] = []
+        cached, altered = load_cached_hashes(LOCAL_DISK, self._cache, found.path), dict[str, ContentId]()
+        present = {
+            key: file
+            for key, file in found.unsaved_hashes.items()
+            if file.identity and not (key in cached and cached[key].piece_hashes == file.piece_hashes)
+        }
 
         def search(index: sqlite3.Connection) -> None:
             # Another process may have erased the index, and begun a new one.
             if not (self._is_complete and index.execute("PRAGMA user_version").fetchone()[0]):
                 self._add_everything(index)
                 index.execute("PRAGMA user_version = 1")
-            altered[:] = [key for key, one in present.items() if _is_altered(index, one)]
+            altered.clear()
+            altered.update(_altered_among(index, _familiar_among(index, present, _name_of(found.path))))
 
         with self._lock:
             # A damaged index is rebuilt by the second attempt, and a full home still has memory.
@@ -165,10 +183,7 @@ class KnownFiles:
                 _in_transaction(sqlite3.connect(":memory:"), search)
             elif present:
                 self._is_complete = True
-        return {
-            join_manifest_path(found.path, *filter(None, key.split("/"))): present[key].content
-            for key in altered
-        }
+        return {place_of(found.path, key): content for key, content in altered.items()}
 
     def _source_of_download(self, link: str, staging: Path) -> Path:
         """It has a new name whenever a file has a new date, because copies keep the old one."""
@@ -247,35 +262,63 @@ def _add_cache_file(index: sqlite3.Connection, source: Path, root: str | None = 
 
 def _add(index: sqlite3.Connection, fingerprints: Iterable[_Fingerprint]) -> None:
     rows = (
-        (trait, size_of(one.content), phase_of(one.modified), one.content, one.modified, row, zlib.crc32(row))
+        (trait, *key, row, zlib.crc32(row))
         for one in fingerprints
+        for key in [(size_of(one.content), phase_of(one.modified), one.content, one.modified)]
         for row in [msgspec.msgpack.encode(one)]
-        for trait in {one.name, one.inode} - {None}
+        for trait in (one.name, one.inode)
+        if trait is not None
     )
     index.executemany("INSERT OR IGNORE INTO files VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
 
 
-def _is_altered(index: sqlite3.Connection, file: _Fingerprint) -> bool:
-    if any(_namesakes(index, file, "=")):
-        return False
-    return any(_is_same_file(known, file) for known in _namesakes(index, file, "!="))
+class _Namesakes:
+    """The known files that have one trait and one size, and a date from which a given one may stem."""
+
+    def __init__(self, index: sqlite3.Connection, trait: int | None, size: int, modified: int) -> None:
+        self.files: list[_Fingerprint] = []
+        self.by_piece = defaultdict[bytes, list[_Fingerprint]](list)
+        query = "SELECT fingerprint, crc FROM files WHERE trait = ? AND size = ? AND phase BETWEEN ? AND ?"
+        for phases in phases_of_original(modified):
+            for row, crc in index.execute(query, (trait, size, *phases)):
+                if not isinstance(row, bytes) or zlib.crc32(row) != crc:
+                    raise sqlite3.DatabaseError("a row is damaged")
+                known = msgspec.msgpack.decode(row, type=_Fingerprint)
+                if is_date_of_copy(modified, known.modified):
+                    self.files.append(known)
+                    for piece in known.pieces:
+                        self.by_piece[piece].append(known)
+        self.files.sort(key=attrgetter("since"))
+        self.contents = {one.content for one in self.files}
 
 
-def _namesakes(index: sqlite3.Connection, file: _Fingerprint, comparison: str) -> Iterator[_Fingerprint]:
-    """Yields the known files with a file's size and date and one of its traits, by their content."""
-    query = (
-        "SELECT fingerprint, crc FROM files"
-        f" WHERE trait IN (?, ?) AND size = ? AND phase BETWEEN ? AND ? AND content {comparison} ?"
-    )
-    for phases in phases_of_original(file.modified):
-        for row, crc in index.execute(
-            query, (file.name, file.inode, size_of(file.content), *phases, file.content)
-        ):
-            if not isinstance(row, bytes) or zlib.crc32(row) != crc:
-                raise sqlite3.DatabaseError("a row is damaged")
-            known = msgspec.msgpack.decode(row, type=_Fingerprint)
-            if is_date_of_copy(file.modified, known.modified):
-                yield known
+def _familiar_among(index: sqlite3.Connection, files: HashesByPath, name: str) -> dict[str, _Fingerprint]:
+    """Returns the files that have a known trait. A single file has the `name`."""
+    traits = {key: _traits_of(key or name, file) for key, file in files.items()}
+    unasked, listed = chain.from_iterable(traits.values()), set[int | None]()
+    while some := [*islice(unasked, _TRAITS_PER_QUERY)]:
+        listed.update(*index.execute(_LISTED_TRAITS.format(",".join(["(?)"] * len(some))), some))
+    return {
+        key: _fingerprint(key or name, file, file.identity[1])
+        for key, file in files.items()
+        if file.identity and not listed.isdisjoint(traits[key])
+    }
+
+
+def _altered_among(index: sqlite3.Connection, files: dict[str, _Fingerprint]) -> Iterator[tuple[str, bytes]]:
+    """Thousands of files may have one name, size and date, so their namesakes are read once for them all."""
+    namesakes = lru_cache(maxsize=2)(partial(_Namesakes, index))
+    for key, file in sorted(
+        files.items(), key=lambda one: (one[1].name or 0, one[1].modified, one[1].content)
+    ):
+        named, moved = (
+            namesakes(one, size_of(file.content), file.modified) for one in (file.name, file.inode)
+        )
+        if file.content not in named.contents and file.content not in moved.contents:
+            earlier = islice(named.files, bisect_left(named.files, file.since, key=attrgetter("since")))
+            alike = chain(moved.files, earlier, *(named.by_piece.get(piece, ()) for piece in file.pieces))
+            if any(_is_same_file(known, file) for known in alike):
+                yield key, file.content
 
 
 def _is_same_file(known: _Fingerprint, file: _Fingerprint) -> bool:
@@ -285,18 +328,26 @@ def _is_same_file(known: _Fingerprint, file: _Fingerprint) -> bool:
 
 
 def _fingerprint(path: str, file: HashedFile, since: int) -> _Fingerprint:
-    name, inode = _trait_of_name(path.rpartition("/")[2]), _trait_of_inode(file.identity)
+    name, inode = _traits_of(path, file)
     return _Fingerprint(content_of_hashed(file), file.modified, name, inode, since, _sample_of_pieces(file))
+
+
+def _traits_of(path: str, file: HashedFile) -> tuple[int | None, int | None]:
+    return _trait_of_name(path.rpartition("/")[2]), _trait_of_inode(file.identity)
 
 
 def _fingerprints_of_download(staging: Path) -> Iterator[_Fingerprint]:
     if not (download := DownloadRecord(LOCAL_DISK, staging, None).collection()):
         return
-    for index in files_with_saved_size_and_mtime(download):
-        file, place = download.manifest.files[index], real_path_of(download, index)
-        for _, entry, identity in LOCAL_DISK.examine(place.parent, [place.name]):
-            name, inode = _trait_of_name(file.path[-1]), _trait_of_inode(identity)
-            yield _Fingerprint(content_id(file.size, file.root), entry.modified, name, inode, identity[1], [])
+    manifest, top = download.manifest, download.path
+    dates, files = ModificationTimes(LOCAL_DISK, staging, manifest), manifest.files
+    paths = (files[index].path * manifest.is_folder for index in download.files)
+    present = examine_files(LOCAL_DISK, top if manifest.is_folder else LOCAL_DISK.resolve(top), paths)
+    for index, found in zip(download.files, present, strict=True):
+        if found and not dates.looks_edited(index, found[0]):
+            (path, size, root), (entry, identity) = files[index], found
+            name, inode = _trait_of_name(path[-1]), _trait_of_inode(identity)
+            yield _Fingerprint(content_id(size, root), entry.modified, name, inode, identity[1], [])
 
 
 def _name_of(root: Path) -> str:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from lanternfish.archive.inventory import place_of
 from lanternfish.library.contents import ContentId
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -22,12 +23,16 @@ CODE_SEPARATOR = "-"
 class Difference(NamedTuple):
     """A file that is new, edited or missing, compared with its path's previous link."""
 
-    path: Path
+    root: Path
     name: str  # Inside its collection.
     size: int | None  # None if it is missing.
     modified: int
     former_size: int | None  # None if it is new.
     remark: str | None = None  # Why nothing but the code lets it out.
+
+    @property
+    def path(self) -> Path:
+        return place_of(self.root, self.name)
 
     @property
     def is_new(self) -> bool:

@@ -17,6 +17,7 @@ in doubt (see `store/hashes.py`) goes out only if the owner answers a question a
 """
 
 import dataclasses
+import functools
 import os
 import shlex
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -258,15 +259,16 @@ class _Asker:
             request, edition = self._requests[root], self._before.published_edition
             # An agreement to share is no agreement to publish, and either lapses with the next edition.
             purpose = type(request).__name__, edition and edition.number, self._warning
-            digest = digest_of(purpose, found.differences)
-            if digest != self._before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed:
+            digest = functools.cache(functools.partial(digest_of, purpose, found.differences))
+            earlier = self._before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed
+            if not (earlier and earlier == digest()):
                 is_waived = request.all_new_files and may_waive and not _has_had_exclusions(self._draft, root)
                 if files := self._needing_code(root, found, is_strict, is_waived):
                     asked[root] = files
             # Consent to sign over an unknown history is for one request, so no later script inherits it.
             is_lasting = not (request.all_new_files or self._cannot_sign)
             if is_lasting and (root in asked or is_strict or self._review.has_excluded):
-                agreed[root] = digest
+                agreed[root] = digest()
         is_blind = self._cannot_sign and not self._ids
         consent = self._question(asked, leaving, succession) if asked or leaving or is_blind else None
         question = first_unanswered([damage if is_damage_asked else None, consent], self._answers)
@@ -319,10 +321,10 @@ class _Asker:
         def needs_code(file: Difference) -> bool:
             if root in self._doubted or file.remark:
                 return True
-            if file.path in self._named:
+            if self._named and file.path in self._named:
                 return False
             if file.is_new:
-                parts = tuple((file.name or file.path.name).split("/"))
+                parts = tuple((file.name or file.root.name).split("/"))
                 return is_strict and (not is_waived or excluded.matches_a_pattern(parts))
             # The question about damage has named a file in doubt, but has not asked whether it is private.
             return is_strict or (is_listed and file.path not in found.survey.in_doubt)
