@@ -12,6 +12,7 @@ from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.manifest.citation import Citation
+from lanternfish.rendezvous.client import QuorumLookup
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
 from tests.client.test_reconciling import served
@@ -245,8 +246,16 @@ def test_a_former_public_publisher_finds_the_edition_of_its_new_computer(world, 
     assert (found["link"], found["notice"]) == (newer, None)
 
 
-def test_a_short_patience_does_not_cut_the_wait_for_slower_ring_relays(owner, reader):
+def test_an_update_ends_once_every_ring_relay_that_it_asked_has_answered(owner, reader):
     reader.stream("update_catalogues", links=[catalogue := publish_papers(owner)[0]])
+    began = reader.sim.now
+    reader.stream("update_catalogues", links=[catalogue])
+    assert reader.sim.now - began < POINTER_LOOKUP_GRACE_S
+
+
+def test_a_short_patience_does_not_cut_the_wait_for_slower_ring_relays(owner, reader, monkeypatch):
+    reader.stream("update_catalogues", links=[catalogue := publish_papers(owner)[0]])
+    monkeypatch.setattr(QuorumLookup, "has_read_everything", False)  # One of them is slow.
     began = reader.sim.now
     reader.stream("update_catalogues", links=[catalogue], patience=3)
     assert reader.sim.now - began >= POINTER_LOOKUP_GRACE_S

@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 from lanternfish.client.agenda import Agenda
 from lanternfish.client.download_order import DownloadOrder
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
+from lanternfish.client.ledgers import begin_reading_ledgers
 from lanternfish.client.limits import Limits
 from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.publication_line import PublicationLine
@@ -47,8 +48,6 @@ ResultT = TypeVar("ResultT")
 # A failed transfer is retried after this long, because a disk may be reconnected or a folder cleared while
 # nobody is present to run `resume`.
 FAILED_TRANSFER_RETRY_S = 120
-# After a start, answers wait this long for slow disks. A download that is still unread then shows no total.
-LEDGER_READING_PATIENCE_S = 5.0
 RECONCILE_INTERVAL_S = 10
 # While anything is served, the library is re-read this often, to notice files that another process has
 # excluded from sharing. So it is in a home that another process may confirm.
@@ -127,11 +126,9 @@ class Client:
         self._sync_tasks_with_choices(now)
         if network:
             self.connect_to_network(network, now)
-        self._unread = [*self.transfers.values()]
-        self._unread_until = now + LEDGER_READING_PATIENCE_S
-        for task in self._unread:
-            task.read_progress_from_ledger()
+        host.now = now
         watchers = (
+            begin_reading_ledgers(self, [*self.transfers.values()]),
             self._watch_other_commands(),
             report_silent_disks(self, self.node.clients),
             self.newer_editions.run(),
@@ -244,14 +241,6 @@ class Client:
 
     def downloads_replaced_by(self, link: str) -> list[DownloadTask]:
         return self.newer_editions.downloads_replaced_by(link)
-
-    async def wait_for_ledgers(self) -> None:
-        """Waits, just after a start, until each stored download has read its progress from its own disk."""
-        if self._unread and (left := self._unread_until - self.host.now) > 0:
-            await self.news.wait_until(
-                lambda: all(task.has_looked_at_destination for task in self._unread), left
-            )
-        self._unread = []
 
     async def save_resume_data(self) -> None:
         """Writes transfers' progress to disk.
@@ -480,7 +469,7 @@ class Client:
         for task in (due := self.agenda.due(self.transfers.values())):
             if task.failure and now >= task.failed_at + FAILED_TRANSFER_RETRY_S and not task.transfer.paused:
                 task.failure = None
-            if isinstance(task, DownloadTask):
+            if isinstance(task, DownloadTask) and task.ledger_awaited_until is not None:
                 task.check_saved_files(now)
         self.reconcile_tasks(now)
         for task in due:

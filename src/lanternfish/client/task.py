@@ -1,6 +1,7 @@
 """The base classes for a client's work: coroutines that can be cancelled at any time, and fail separately."""
 
 import contextlib
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol, TypeVar
@@ -28,6 +29,8 @@ from lanternfish.runtime.errors import (
 from lanternfish.store import StoreError
 from lanternfish.swarm.wait import silent_disk_reason
 
+# After a start, answers wait this long for slow disks. A download that is still unread then shows no total.
+LEDGER_READING_PATIENCE_S = 5.0
 DISK_RETRY_S = 30
 
 ResultT = TypeVar("ResultT")
@@ -334,6 +337,7 @@ class TransferTask(Task):
     def __init__(self, client: TaskContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id)
         self.transfer = transfer  # The client replaces this whenever the stored transfer changes.
+        self.ledger_awaited_until: float | None = -math.inf  # None from a restart until its reading begins.
         self.has_read_ledger = True  # False while the home's figures await `read_progress_from_ledger`.
 
     def outcome_of(self, round: int) -> Event | None:
@@ -359,14 +363,19 @@ class TransferTask(Task):
         return any(one.round == round for one in self.transfer.waiting)
 
     def read_progress_from_ledger(self) -> None:
-        """Replaces the home's figures, which may be old or unwritten, with the destination's own."""
+        """Replaces the home's figures, which may be old or unwritten, with the destination's own, once."""
 
         def finished(*_: object) -> None:
             self.has_read_ledger = True
             self.client.news.notify()
 
-        self.has_read_ledger = False
-        self.host.spawn(self.catch_up_with_destination(), finished)
+        if self.ledger_awaited_until is None:
+            self.ledger_awaited_until = self.host.now + LEDGER_READING_PATIENCE_S
+            self.host.spawn(self.catch_up_with_destination(), finished)
+
+    def start(self) -> None:
+        self.read_progress_from_ledger()  # Its job then runs before the task locks its destination.
+        super().start()
 
     async def catch_up_with_destination(self) -> None:
         """Does the work of `read_progress_from_ledger`. After an error, the home's figures stand."""

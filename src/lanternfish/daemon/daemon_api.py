@@ -16,6 +16,7 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
+from lanternfish.client.ledgers import wait_for_ledgers
 from lanternfish.client.submissions import store_moves
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.publish import wait_for_takedown
@@ -228,22 +229,29 @@ class DaemonApi(Api):
 
     # Handlers for read-only queries.
 
-    async def _list(self, query: ListTransfers) -> dict[str, Any]:
-        await self._client.wait_for_ledgers()
-        everything, search = self._client.transfers.values(), query.search.casefold()
+    def _matching(self, query: ListTransfers) -> list[TransferTask]:
+        """Returns the transfers that a query finds, in the order in which they are listed."""
+        search = query.search.casefold()
         found = [
             task
-            for task in everything
-            if any(search in (name or "").casefold() for name in (task.resume_data.name, self._title(task)))
+            for task in self._client.transfers.values()
+            if not search
+            or any(search in (name or "").casefold() for name in (task.resume_data.name, self._title(task)))
         ]
         if query.kind:
             found = [task for task in found if task.transfer.request.__struct_config__.tag == query.kind]
         if query.at_risk:
             found = [task for task in found if self._risk_status(task)["at_risk"]]
-        by_age = found if query.limit is None else found[::-1]
-        shown = sorted(by_age, key=lambda task: task.transfer.rank)[: query.limit]
+        return sorted(found if query.limit is None else found[::-1], key=lambda task: task.transfer.rank)
+
+    async def _list(self, query: ListTransfers) -> dict[str, Any]:
+        everything = self._client.transfers.values()
+        if query.search or query.at_risk:
+            await wait_for_ledgers(self._client, everything)
+        while await wait_for_ledgers(self._client, (found := self._matching(query))[: query.limit]):
+            pass  # A download that turns out to have been replaced has left the list.
         overview: dict[str, Any] = self._views.describe_all_transfers(self._host.now) | {
-            "transfers": [self._describe(task) for task in shown],
+            "transfers": [self._describe(task) for task in found[: query.limit]],
             "matches": len(found),
             "total": len(everything),
             **self._setup.network_and_settings_summary(),
@@ -253,7 +261,7 @@ class DaemonApi(Api):
         return overview
 
     async def _summary(self, task: TransferTask) -> dict[str, Any]:
-        await self._client.wait_for_ledgers()
+        await wait_for_ledgers(self._client, [task])
         summary = self._describe(task)
         await self._client.save_resume_data()
         return summary

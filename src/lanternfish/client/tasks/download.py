@@ -350,7 +350,7 @@ class DownloadTask(TransferTask):
             self.download.seeding.note_lost_files(True)
 
     def _on_copy_checked(self, before: SavedCopy) -> None:
-        if not self._copy.has_looked:  # Only `Client.wait_for_ledgers` waits for a check.
+        if not self._copy.has_looked:  # Only `wait_for_ledgers` waits for a check.
             self.client.news.notify()
         if self.download and self.download.seeding:
             found = self._copy.found

@@ -28,6 +28,8 @@ from lanternfish.store.stored_pieces import StoredPieces
 
 def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, Any] | None:
     """Returns the fields of `ResumeData` that the destination's ledger gives, if the download has begun."""
+    if not has_staging_folder(request):
+        return None
     destination = DownloadDestination(ShareUri.parse(request.link), Path(request.to), begin=False)
     with contextlib.closing(destination):
         if (manifest := destination.stored_manifest()) is None:

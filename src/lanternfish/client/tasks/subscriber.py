@@ -169,12 +169,10 @@ class CatalogueSubscriber:
         """Returns whether the ring has had time to answer, and no newer edition can be had."""
         if self.is_unsubscribed:
             return True
-        if (
-            not self.newest_on_ring
-            or not self.subscription
-            or not self.has_asked_ring
-            or now < self.ring.first_pointer_at + POINTER_LOOKUP_GRACE_S
-        ):
+        if not (self.newest_on_ring and self.subscription and (answer := self.ring.answer)):
+            return False
+        has_heard_all = answer.is_complete and self.ring.lookup and self.ring.lookup.has_read_everything
+        if not has_heard_all and now < self.ring.first_pointer_at + POINTER_LOOKUP_GRACE_S:
             return False
         if self.refusal:
             done = not self._untried_fallbacks()
