@@ -21,7 +21,7 @@ from lanternfish.daemon.stopped_mirrors import StoppedMirrors
 from lanternfish.daemon.viewers import POLL_INTERVAL_S, Viewers
 from lanternfish.host import PathQueue
 from lanternfish.library.own_links import has_ended_anonymous_link, is_issued_anonymously
-from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri, verify_piece
+from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
@@ -98,7 +98,9 @@ class PlaybackPieceReader:
     async def fetch_piece(
         self, id: str, manifest: Manifest, file: int, coming: list[int], *, shows_damage: bool = True
     ) -> bytes:
-        """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead.
+        """Waits for the first piece in `coming`, and returns it. The rest are read ahead.
+
+        Every source has verified it against this link's manifest: a disk at this read, a seeder on arrival.
 
         With `shows_damage`, an altered piece on this disk is an error, so that its owner learns of it.
         """
@@ -106,9 +108,6 @@ class PlaybackPieceReader:
         try:
             while self._link_of(id) == str(manifest.uri):
                 if (parcel := await self._read(manifest, file, coming, shows_damage)) is not None:
-                    check = partial(verify_piece, manifest, coming[0], parcel)
-                    if await self._host.await_blocking_job("playback", check):
-                        raise DamagedPiecesError(coming[:1])
                     return parcel
                 await self._host.sleep(POLL_INTERVAL_S)
         finally:

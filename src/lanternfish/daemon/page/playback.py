@@ -1,6 +1,6 @@
 """Serves a collection's file over HTTP, with range requests, while the collection is still downloading.
 
-Every piece is verified against the manifest with which the response began, wherever the piece was read from.
+Every piece has been verified against the manifest with which the response began, wherever it was read from.
 If a piece is missing, the response waits, and that piece and the following ones are fetched first.
 """
 
@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import re
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from typing import Any
 from urllib.parse import quote
 
 from aiohttp import web
@@ -34,6 +35,9 @@ MAX_REMEMBERED_RUNS = 1024  # A player whose run has been forgotten starts again
 # The page's player gets this many pieces in a response, and then asks for more. An endless response
 # would first fill the sockets' buffers, which hold minutes of sound.
 PIECES_PER_PLAYER_RESPONSE = 2
+# Each exchange with the node's thread may wait for a turn of its loop. So a response whose pieces come and go
+# this quickly reads and sends several at a time.
+MAX_S_PER_PIECE_IN_RUNS, MAX_PIECES_IN_RUN = 0.1, 16
 
 # The content security policy for a collection's files. Even in a tab of its own, such a file runs no scripts
 # and does not share the web page's origin.
@@ -104,23 +108,36 @@ class MediaRequestHandler:
             stop = 0
         pieces, end = manifest.pieces_of_file(file), (stop + PIECE_SIZE - 1) // PIECE_SIZE
         growth = READ_AHEAD_GROWTH.get(media_kind_of_file(path[-1]) or "")
+
+        async def content_at(at: int) -> memoryview:
+            lead = self._lead
+            if growth:
+                lead = min(lead, self._pace.lead_at(manifest.uri, pieces[at], growth, time.monotonic()))
+            coming = [*pieces[at : None if is_played else end][:lead]]
+            if growth and at == 0 and pieces[-1] not in coming:
+                # Many formats keep an index at their end, which the player needs before it starts.
+                coming.insert(2, pieces[-1])
+            parcel = await (fetch or from_player)(coming, response.prepared)
+            span, content = next(
+                one for one in manifest.unpack_parcel(pieces[at], parcel) if one[0].file == file
+            )
+            return content[max(0, start - span.offset) : stop - span.offset]
+
+        at, run = start // PIECE_SIZE, 1
         with _cut_short_on_failure(request, response), self._counted():
-            for at in range(start // PIECE_SIZE, end):
-                piece = pieces[at]
-                # All responses share the cache, so together they read ahead by at most half of it.
-                lead = min(MAX_READ_AHEAD_PIECES, max(1, self._player.cache_pieces // 2 // self._responses))
-                if growth:
-                    lead = min(lead, self._pace.lead_at(manifest.uri, piece, growth, time.monotonic()))
-                coming = [*pieces[at : None if is_played else end][:lead]]
-                if growth and at == 0 and pieces[-1] not in coming:
-                    # Many formats keep an index at their end, which the player needs before it starts.
-                    coming.insert(2, pieces[-1])
-                parcel = await (fetch or from_player)(coming, response.prepared)
+            while at < end:
+                began, reads = time.monotonic(), [*map(content_at, range(at, min(at + run, end)))]
+                contents = await _all_of(reads)
                 await response.prepare(request)
-                for span, content in manifest.unpack_parcel(piece, parcel):
-                    if span.file == file:
-                        await send(response, content[max(0, start - span.offset) : stop - span.offset])
+                await send(response, memoryview(b"".join(contents)))
+                is_fast = time.monotonic() - began < run * MAX_S_PER_PIECE_IN_RUNS
+                at, run = at + run, min(run + 1, MAX_PIECES_IN_RUN, self._lead) if is_fast else 1
         return response
+
+    @property
+    def _lead(self) -> int:
+        """All responses share the cache, so together they read ahead by at most half of it."""
+        return min(MAX_READ_AHEAD_PIECES, max(1, self._player.cache_pieces // 2 // self._responses))
 
     @contextlib.contextmanager
     def _counted(self) -> Iterator[None]:
@@ -148,6 +165,18 @@ class PlayerPace:
         )
         evict_oldest_entries(self._runs, MAX_REMEMBERED_RUNS)
         return MIN_READ_AHEAD_PIECES + min(len(recent), int(length * growth))
+
+
+async def _all_of(reads: list[Coroutine[Any, Any, memoryview]]) -> list[memoryview]:
+    """Like `asyncio.gather`, but a failure ends the other reads."""
+    if len(reads) == 1:
+        return [await reads[0]]
+    tasks = [*map(asyncio.create_task, reads)]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 @contextlib.contextmanager
