@@ -2,11 +2,12 @@
 
 import json
 import re
+from importlib import import_module
 from pathlib import Path
 
 import pytest
 
-from lanternfish.cli import lanternfish
+from lanternfish.cli import HELP_SECTIONS, lanternfish
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 # What the tables of docs/commands.md named in release 0.2.0. Lines may be added, and never changed.
@@ -65,3 +66,8 @@ def test_a_gateway_chooses_loopback_even_where_a_relay_is_told_to_listen_everywh
 
     assert listen("relay", "--upload=1Mbit") == ("0.0.0.0", 7400)
     assert listen("gateway") == ("127.0.0.1", 7480)
+
+
+def test_the_table_of_commands_has_all_that_their_modules_define():
+    for module, names in (one for modules in HELP_SECTIONS.values() for one in modules.items()):
+        assert names == tuple(one.name for one in import_module(f"lanternfish.cli.{module}").COMMANDS)

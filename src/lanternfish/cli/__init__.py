@@ -7,27 +7,14 @@ imports what it needs when it runs.
 import gc
 import logging
 import sys
-from typing import NoReturn
+from collections import UserDict
+from collections.abc import Sequence
+from importlib import import_module
+from typing import Any, NoReturn
 
 import click
 
 from lanternfish import __version__, system
-from lanternfish.cli import (
-    catalogue,
-    completion,
-    daemon,
-    desktop,
-    doctor,
-    federation,
-    gateway,
-    home,
-    invitation,
-    monitor,
-    preservation,
-    relay,
-    status,
-    transfers,
-)
 from lanternfish.cli.options import expand_wildcards
 from lanternfish.cli.output import replace_control_characters
 from lanternfish.runtime import Refused, describe_os_error
@@ -38,13 +25,34 @@ EXIT_USAGE = 2
 EXIT_INTERRUPTED = 130
 
 
-# The modules that define commands, grouped by the headings under which `--help` lists them.
-HELP_SECTIONS = {
-    "Reading and sharing": (desktop, invitation, transfers, daemon),
-    "Keeping an archive": (preservation, catalogue, gateway),
-    "Running the network": (relay, monitor, federation),
-    "For everyone": (status, home, doctor, completion),
+# The modules that define commands, with their commands, under the headings with which `--help` lists them.
+HELP_SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
+    "Reading and sharing": {
+        "desktop": ("open", "stop"),
+        "invitation": ("join",),
+        "transfers": ("get", "share", "files", "ping"),
+        "daemon": ("daemon", "page", "list", "pause", "resume", "prioritise", "remove"),
+    },
+    "Keeping an archive": {
+        "preservation": ("verify", "bag"),
+        "catalogue": ("catalogue",),
+        "gateway": ("gateway",),
+    },
+    "Running the network": {
+        "relay": ("relay",),
+        "monitor": ("monitor",),
+        "federation": ("directory", "network"),
+    },
+    "For everyone": {name: (name,) for name in ("status", "home", "doctor", "completion")},
 }
+
+
+class _Commands(UserDict[str, Any]):
+    """The commands by name. It stores their modules' names, and imports only the one that is asked for."""
+
+    def __getitem__(self, name: str) -> click.Command:
+        commands: Sequence[click.Command] = import_module(f"{__name__}.{self.data[name]}").COMMANDS
+        return next(one for one in commands if one.name == name)
 
 
 class _Sections(click.Group):
@@ -52,16 +60,16 @@ class _Sections(click.Group):
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         for heading, modules in HELP_SECTIONS.items():
-            commands = [command for module in modules for command in module.COMMANDS]
+            commands = [self.commands[name] for names in modules.values() for name in names]
             with formatter.section(heading):
                 formatter.write_dl([(f"{one.name:10}", one.get_short_help_str(120)) for one in commands])
 
 
 @click.group(
     cls=_Sections,
-    commands=[
-        command for modules in HELP_SECTIONS.values() for module in modules for command in module.COMMANDS
-    ],
+    commands=_Commands(
+        (name, module) for modules in HELP_SECTIONS.values() for module in modules for name in modules[module]
+    ),
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
 @click.version_option(__version__)
