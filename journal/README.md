@@ -166,6 +166,7 @@ If you read only a few entries, read these five:
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
 | [Files in doubt](files-in-doubt.md) | Who says whether a file's changed bytes are damage or an edit, and which files stay at home? |
 | [Unchanged paths](unchanged-paths.md) | How does a request skip what has not changed, without letting rot or an edit pass? |
+| [Large holdings](large-holdings.md) | What made very many files, downloads and collections slow, and what still does? |
 | [Baselines](baselines.md) | What does a link change in the record that checks compare with? |
 | [One inventory](inventory.md) | What do checks compare with, and what do earlier releases' records become? |
 | [Repair plans](repair-plans.md) | Which repairs need a person's confirmation, and when does publishing change the record of a check? |
