@@ -185,6 +185,7 @@ If you read only a few entries, read these five:
 | [The ledger of waste](waste.md) | Which of the relays' idle capacity, control cells and headers can be saved? |
 | [What is left when relays are full](full-relays.md) | How far is each target from its floor, where does the capacity go, and why? |
 | [Free hops](free-hops.md) | How does a reader find the relays that have room, without showing a stranger anybody's guard? |
+| [Pooling](pooling.md) | Can a download lean on its cheapest paths, and what separates relays' use from its floor? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
 | [What the fixes since 0.2.0 cost](what-the-fixes-cost.md) | What did grants and the later fixes do to download times, and to a quiet circuit's delay? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |

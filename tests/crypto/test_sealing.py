@@ -75,6 +75,26 @@ def test_the_vector_in_the_protocol_document():
 
 def test_a_peer_cannot_skip_ahead_to_a_number_that_overflows():
     sealer, opener = CellEncryptor(bytes(32)), CellDecryptor(bytes(32))
-    sealer.count = opener._next = 2**62
+    sealer.count = opener._next = 2**58 - 1
     assert opener.open(sealer.seal(b"last")) == b"last"
     assert opener.open(sealer.seal(b"too far")) is None
+
+
+def test_a_note_is_that_of_the_newest_cell_and_cannot_be_altered():
+    sealer, opener = CellEncryptor(KEY, has_notes=True), CellDecryptor(KEY, has_notes=True)
+    sealer.count = 2**27 - 3
+    cells = []
+    for sealer.note in 3, 15:
+        cells.append(sealer.seal(b"cell"))
+    assert opener.open(bytes([cells[1][0] ^ 16]) + cells[1][1:]) is None
+    assert opener.note == 0
+    assert [opener.open(each) for each in reversed(cells)] == [b"cell", b"cell"]
+    assert opener.note == 15
+
+
+def test_numbers_go_on_beyond_the_shorter_counter_of_a_cell_with_a_note():
+    sealer, opener = CellEncryptor(KEY, has_notes=True), CellDecryptor(KEY, has_notes=True)
+    for sealer.note in range(16):
+        sealer.count += 2**26
+        assert opener.open(sealer.seal(b"cell")) == b"cell"
+        assert (opener.number, opener.note) == (sealer.count - 1, sealer.note)

@@ -179,7 +179,9 @@ class Siege:
             self.send(link, CellKind.CREATED, circuit_id, script.spoil(b"\0" + answer))
         else:
             self.send(link, script.byte() % 4, circuit_id, script.blob())
-        self._send_layered(link, circuit_id, [CellEncryptor(each.send) for each in reversed(keys)])
+        self._send_layered(
+            link, circuit_id, [CellEncryptor(each.send, has_notes=True) for each in reversed(keys)]
+        )
 
     def _send_layered(self, link: Link, circuit_id: int, sealers: list[CellEncryptor]) -> None:
         body = encode_cell_plaintext(self.script.pick((0, 1, 2, 16, 17, 18, 19)), self.script.blob())
@@ -236,7 +238,8 @@ def relay(script: Script) -> None:
         for cell in siege.cells:
             if not sealers and cell[:3] == (link, CellKind.CREATED, circuit_id):
                 sealers += [
-                    CellEncryptor(report.keys.send) for report in reversed(proposal.read(cell[3][1:]))
+                    CellEncryptor(report.keys.send, has_notes=True)
+                    for report in reversed(proposal.read(cell[3][1:]))
                 ]
         siege._send_layered(link, circuit_id, sealers)
 

@@ -73,8 +73,8 @@ class Foe:
     def __init__(self, script: Script, keys: SessionKeys) -> None:
         self._script, self._sealer, self._opener = (
             script,
-            CellEncryptor(keys.send),
-            CellDecryptor(keys.receive),
+            CellEncryptor(keys.send, has_notes=True),
+            CellDecryptor(keys.receive, has_notes=True),
         )
         self.heard: list[tuple[int, float]] = []
         self._messages = 0
@@ -181,6 +181,7 @@ class Puppet(Circuit):
         self.is_open = self.has_opened = self.closed = self.woken = self.spare = False
         self.rtt, self.failed_at, self.source = 0.0, None, None
         self.on_cell, self.on_close, self._on_open, self._owner = on_cell, on_close, on_open, owner
+        self._sealers, self._openers = [], []
         self.foe: Foe | None = None
         stage.puppets.append(self)
 

@@ -4,6 +4,9 @@ A cell's number is its Noise nonce. Only the low 32 bits are transmitted, with a
 an observer cannot correlate the counters of different layers and links. The receiver reconstructs the full
 number, as QUIC does for packet numbers, so a nonce never repeats however long a key is used.
 
+With `has_notes`, only 28 bits are transmitted, and the top four carry a *note* from the sender. The note is
+part of the nonce, so it is authenticated, but it is not secret from whoever sees that layer's counter.
+
 A cipher object takes 1.4 KB of memory, so it is created only when a cell needs it, and `release_cipher` frees
 it. Without `keeps_cipher`, one is created for every cell, which takes about half a microsecond.
 """
@@ -26,14 +29,15 @@ REPLAY_WINDOW_CELLS = 1024
 # attacker's advantage in distinguishing AES-GCM from random is about 2**-51 (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
-# A peer that skipped numbers could otherwise reach, after 2**32 cells, one that 64 bits cannot hold.
-_MAX_CELL_NUMBER = 2**62
+# The nonce holds the note above the number. A peer that skips numbers must not reach the note's bits.
+_NONCE_NOTE_SHIFT = 58
+_MAX_CELL_NUMBER = 2**58 - 1
+NOTE_BITS = 4
 
 _to_bytes = int.to_bytes
 _COUNTER_SIZE = NONCE_COUNTER_SIZE
 _WINDOW_MASK = (1 << REPLAY_WINDOW_CELLS) - 1
-_COUNTER_MASK = (1 << 8 * NONCE_COUNTER_SIZE) - 1
-_HALF_RANGE = 1 << 8 * NONCE_COUNTER_SIZE - 1
+_COUNTER_NOTE_SHIFT = 8 * NONCE_COUNTER_SIZE - NOTE_BITS
 
 _Cipher = Callable[[bytes, bytes, None], bytes]
 
@@ -42,13 +46,18 @@ def _offset(key: bytes) -> int:
     return int.from_bytes(derive_key(key, b"lanternfish counter", NONCE_COUNTER_SIZE))
 
 
+def _number_mask(has_notes: bool) -> int:
+    return (1 << 8 * NONCE_COUNTER_SIZE - NOTE_BITS * has_notes) - 1
+
+
 class CellEncryptor:
     """Numbers and encrypts the cells that are sent under one key."""
 
-    __slots__ = ("_encrypt", "_key", "_offset", "count", "keeps_cipher")
+    __slots__ = ("_encrypt", "_key", "_mask", "_offset", "count", "keeps_cipher", "note")
 
-    def __init__(self, key: bytes, *, keeps_cipher: bool = True) -> None:
-        self._key, self.keeps_cipher = key, keeps_cipher
+    def __init__(self, key: bytes, *, keeps_cipher: bool = True, has_notes: bool = False) -> None:
+        self._key, self.keeps_cipher, self._mask = key, keeps_cipher, _number_mask(has_notes)
+        self.note = 0
         self._encrypt: _Cipher | None = None
         self._offset = _offset(key)
         self.count = 0  # The number that the next cell will have.
@@ -67,8 +76,9 @@ class CellEncryptor:
             encrypt = AESGCM(self._key).encrypt
             if self.keeps_cipher:
                 self._encrypt = encrypt
-        counter = number + self._offset & _COUNTER_MASK
-        return prefix + _to_bytes(counter, _COUNTER_SIZE) + encrypt(_to_bytes(number, 12), plaintext, None)
+        counter = (number + self._offset & self._mask) | self.note << _COUNTER_NOTE_SHIFT
+        nonce = _to_bytes(number | self.note << _NONCE_NOTE_SHIFT, 12)
+        return prefix + _to_bytes(counter, _COUNTER_SIZE) + encrypt(nonce, plaintext, None)
 
     def skip_cell_number(self) -> None:
         """Leaves one cell number unused. The peer cannot tell a skipped number from a lost cell."""
@@ -85,17 +95,20 @@ class CellDecryptor:
     __slots__ = (
         "_decrypt",
         "_key",
+        "_mask",
         "_missing",
         "_missing_from",
         "_next",
         "_offset",
         "keeps_cipher",
         "last_cell_was_reordered",
+        "note",
         "number",
     )
 
-    def __init__(self, key: bytes, *, keeps_cipher: bool = True) -> None:
-        self._key, self.keeps_cipher = key, keeps_cipher
+    def __init__(self, key: bytes, *, keeps_cipher: bool = True, has_notes: bool = False) -> None:
+        self._key, self.keeps_cipher, self._mask = key, keeps_cipher, _number_mask(has_notes)
+        self.note = 0  # That of the accepted cell with the highest number.
         self._decrypt: _Cipher | None = None
         self._next = 0  # One more than the highest cell number that has been accepted.
         self._offset = _offset(key)
@@ -111,9 +124,9 @@ class CellDecryptor:
             end = len(data)
         if end < start + _COUNTER_SIZE:
             return None
-        ahead = read_word(data, start) - self._offset - self._next
-        if ahead:
-            ahead = (ahead + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
+        counter, half_range = read_word(data, start), self._mask + 1 >> 1
+        note = (counter & ~self._mask) >> _COUNTER_NOTE_SHIFT
+        ahead = (counter - self._offset - self._next + half_range & self._mask) - half_range
         number = self._next + ahead
         if number > _MAX_CELL_NUMBER or (ahead < 0 and not self._is_missing(number)):
             return None
@@ -122,7 +135,7 @@ class CellDecryptor:
             decrypt = AESGCM(self._key).decrypt
         ciphertext = copy_part(data, start + _COUNTER_SIZE, end)
         try:
-            plaintext = decrypt(_to_bytes(number, 12), ciphertext, None)
+            plaintext = decrypt(_to_bytes(number | note << _NONCE_NOTE_SHIFT, 12), ciphertext, None)
         except InvalidTag:
             return None
         # The cipher is kept only after a cell authenticates, so that forged cells consume no memory.
@@ -131,7 +144,7 @@ class CellDecryptor:
         if ahead:
             self._update_window(number)
         if ahead >= 0:
-            self._next = number + 1
+            self._next, self.note = number + 1, note
         self.number = number
         self.last_cell_was_reordered = ahead < 0
         return plaintext

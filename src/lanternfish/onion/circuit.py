@@ -160,6 +160,16 @@ class Circuit:
     def weight(self, weight: float) -> None:
         self._flow_queue.weight = weight
 
+    @property
+    def loads_beyond_guard(self) -> list[int]:
+        """The latest classes of load of the middle and the last hop. A circuit of one hop has none."""
+        return [opener.note for opener in self._openers[-2:]] if len(self.path) > 1 else []
+
+    def defer(self, deference: int) -> None:
+        """Asks the relays, with every later cell, to give this circuit less weight. See `layers.py`."""
+        for sealer in self._sealers:
+            sealer.note = deference
+
     def suspect_hops(self, now: float) -> tuple[Relay, ...]:
         """Returns the relays that may be slowing the circuit, omitting the guard if its link is healthy."""
         return self.path[1:] if now < self._link.healthy_at + GUARD_HEALTH_REPORT_VALID_S else self.path
@@ -246,8 +256,10 @@ class Circuit:
 
     def _open(self, reports: list[HopReport], now: float) -> None:
         self._handshake = None
-        self._sealers = [CellEncryptor(report.keys.send) for report in reversed(reports)]
-        self._openers = [CellDecryptor(report.keys.receive) for report in reports]
+        self._sealers = [CellEncryptor(report.keys.send, has_notes=True) for report in reversed(reports)]
+        self._openers = [CellDecryptor(report.keys.receive, has_notes=True) for report in reports]
+        for opener, report in zip(self._openers, reports, strict=True):
+            opener.note = report.load
         # The round-trip time is estimated from the hops' reports. The measured build time includes link
         # handshakes and retransmissions, so it serves only as an upper bound.
         reported = self._link.rtt + self._secret_delay_s + sum(report.rtt for report in reports)

@@ -5,6 +5,7 @@ of each message depends only on the hop's depth, which is the number of hops aft
 learns nothing about the request to a later hop, or about that hop's reply.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -20,7 +21,11 @@ HOPS_AFTER_GUARD = sizes.HOPS_PER_CIRCUIT - 1
 # `relay/padding.py`.
 RTT_PADDING_FLAG = 0x80
 
-MAX_LOAD_CLASS = 15  # See `relay/load.py`.
+# A class of load stands for a relay's room: see `relay/load.py`. Class 0 has at least this much, in cells per
+# second, and the room halves with every second class.
+AMPLE_ROOM_CELLS_PER_S = 512.0
+CLASSES_PER_HALVING = 2
+MAX_LOAD_CLASS = 15
 
 # One byte for the class of load and the verdict, and two for the round-trip time in milliseconds.
 _HOP_REPORT_BYTES = 1 + 2
@@ -65,6 +70,10 @@ class HopReport:
     keys: SessionKeys
     # The next hop's encrypted reply or, at the last hop, the service's reply.
     inner: bytes = field(repr=False)
+
+
+def room_of_class(load: int) -> float:
+    return AMPLE_ROOM_CELLS_PER_S * math.pow(0.5, load / CLASSES_PER_HALVING)
 
 
 def _prologue(depth: int) -> bytes:

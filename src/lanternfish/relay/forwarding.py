@@ -79,6 +79,11 @@ class ForwardingHop(Hop):
         if waited > WAITING_NOTICE_AFTER_S and not self._flow_queue.queued_cell_count:
             self._flow_queue.push(CellKind.CREATED, CreatedStatus.WAITING.to_bytes(), now)
 
+    def _set_weight(self, weight: float) -> None:
+        super()._set_weight(weight)
+        assert self._next_flow_queue is not None
+        self._next_flow_queue.weight = weight
+
     def _forward(self, inner: bytes, now: float) -> None:
         assert self._next_flow_queue is not None
         self._next_flow_queue.push(DATA_CELL_KIND, inner, now)

@@ -7,11 +7,19 @@ periodically removes abandoned hops.
 from collections.abc import Hashable
 from typing import Protocol
 
-from lanternfish.crypto.sealing import CELLS_PER_KEY, CellDecryptor, CellEncryptor
+from lanternfish.crypto.sealing import CELLS_PER_KEY, NOTE_BITS, CellDecryptor, CellEncryptor
 from lanternfish.host import Host
 from lanternfish.link import DATA_CELL_KIND, CellKind, Link, Links
 from lanternfish.onion.handshake import HopHandshake, HopVerdict
-from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, onion_layer_size
+from lanternfish.onion.layers import (
+    CELLS_BEFORE_DEFERENCE,
+    CELLS_PER_LOAD_REPORT,
+    CIRCUIT_KEEPALIVE_S,
+    MAX_LEAD_CELLS,
+    MIN_DEFERRING_RATE,
+    onion_layer_size,
+    weight_of_deference,
+)
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT, SILENT_CIRCUIT_DESTROY_COPIES
 from lanternfish.relay.closed_hops import ClosedHops
 from lanternfish.relay.load import LoadMeter
@@ -53,10 +61,15 @@ class Hop:
 
     __slots__ = (
         "_answer",
+        "_asked_deference",
+        "_cells",
         "_charged_repeats",
         "_circuit_id",
+        "_counted_at",
+        "_deference",
         "_flow_queue",
         "_free_repeats",
+        "_lead_cells",
         "_link",
         "_opener",
         "_proposed",
@@ -82,6 +95,9 @@ class Hop:
         # every originator sends its CREATE twice.
         self._free_repeats = 1
         self._charged_repeats = 0
+        self._cells = 0  # The DATA cells carried, in both directions.
+        self._asked_deference = self._deference = 0
+        self._lead_cells, self._counted_at = 0.0, now
         self._size = onion_layer_size(proposed.depth)
         # The decrypted CREATE request, kept until this relay has answered it.
         self._proposed: HopHandshake | None = proposed
@@ -104,6 +120,8 @@ class Hop:
                 return
             self.heard_at = now
             self._answer = None
+            self._asked_deference = body[0] >> 8 - NOTE_BITS
+            self._count_cell(now)
             self._forward(inner, now)
         elif kind is CellKind.CREATE:
             if self._admits_repeat(now):
@@ -116,6 +134,7 @@ class Hop:
     def send_to_originator(self, inner: bytes, now: float) -> None:
         """Adds this relay's layer to a cell, without any padding that a link has added."""
         if self._sealer is not None:
+            self._count_cell(now)
             sealed = self._sealer.seal(inner[: self._size - ONION_LAYER_OVERHEAD])
             self._flow_queue.push(DATA_CELL_KIND, sealed, now)
 
@@ -167,9 +186,25 @@ class Hop:
         self._proposed = None
         self._free_repeats = FREE_REPEATS_AFTER_ANSWER
         if verdict is HopVerdict.ACCEPTED:
-            self._opener, self._sealer = CellDecryptor(keys.receive), CellEncryptor(keys.send)
+            self._opener = CellDecryptor(keys.receive, has_notes=True)
+            self._sealer = CellEncryptor(keys.send, has_notes=True)
+            self._sealer.note = load
             self.keep_ciphers(self._table.has_room_for_ciphers)
         self._flow_queue.push(CellKind.CREATED, self._answer, now)
+
+    def _count_cell(self, now: float) -> None:
+        self._cells += 1
+        if not self._cells % CELLS_PER_LOAD_REPORT and self._sealer is not None:
+            self._sealer.note = self._table.load.load_class(now)
+        lead = max(0.0, self._lead_cells - (now - self._counted_at) * MIN_DEFERRING_RATE)
+        self._lead_cells, self._counted_at = min(lead + 1, MAX_LEAD_CELLS), now
+        deference = self._asked_deference if lead >= CELLS_BEFORE_DEFERENCE else 0
+        if deference != self._deference:
+            self._deference = deference
+            self._set_weight(weight_of_deference(deference))
+
+    def _set_weight(self, weight: float) -> None:
+        self._flow_queue.weight = weight
 
     def _admits_repeat(self, now: float) -> bool:
         if self._free_repeats:

@@ -19,11 +19,8 @@ from random import Random
 
 from lanternfish.link import CELL_WIRE_BYTES, Uplink
 from lanternfish.link.scheduling.flow_rates import FLOW_STATS_INTERVAL_S
-from lanternfish.onion.handshake import MAX_LOAD_CLASS
+from lanternfish.onion.handshake import AMPLE_ROOM_CELLS_PER_S, CLASSES_PER_HALVING, MAX_LOAD_CLASS
 
-# Class 0 has at least this much room, in cells per second, and the room halves with every second class.
-AMPLE_ROOM_CELLS_PER_S = 512.0
-CLASSES_PER_HALVING = 2
 # Below this rate a flow queue weighs in proportion to its cells, so that idle circuits add no load.
 SLOW_FLOW_CELLS_PER_S = 8.0
 # From this rate on, a flow queue counts as a whole one, however much it is slowed.

@@ -76,8 +76,8 @@ class _Receiver:
         self.is_background: Callable[[], bool] = lambda: False
         self._drops = host.drops
         self._streams, self._arrival = host.streams, host.unrested_arrival
-        self._sealer = CellEncryptor(keys.send)
-        self._opener = CellDecryptor(keys.receive)
+        self._sealer = CellEncryptor(keys.send, has_notes=True)
+        self._opener = CellDecryptor(keys.receive, has_notes=True)
         self._wake = wake
         self._on_message = on_message
         self._downlink = downlink or DownlinkAllocator(host, lambda now: None)
@@ -125,6 +125,11 @@ class _Receiver:
     @property
     def loss(self) -> float:
         return self._meter.loss
+
+    def exchange_notes(self, note: int) -> int:
+        """Puts a note on every later cell, and returns the sender's latest."""
+        self._sealer.note = note
+        return self._opener.note
 
     def send(self, message: bytes, now: float, urgent: bool = False) -> None:
         if not self._outbox.backlog:

@@ -124,8 +124,8 @@ class Sender:
     ) -> None:
         self.rtt = rtt
         self._host = host
-        self._sealer = CellEncryptor(keys.send)
-        self._opener = CellDecryptor(keys.receive)
+        self._sealer = CellEncryptor(keys.send, has_notes=True)
+        self._opener = CellDecryptor(keys.receive, has_notes=True)
         self._wake = wake
         self._supply = supply
         self._on_message = on_message
@@ -164,6 +164,11 @@ class Sender:
     def delivery_fraction(self) -> float | None:
         """The fraction of recent cells that arrived, or None until enough cells have been sent to tell."""
         return self._arrived / self._settled if self._settled >= MIN_CELLS_FOR_DELIVERY_RATIO else None
+
+    def exchange_notes(self, note: int) -> int:
+        """Puts a note on every later cell, and returns the receiver's latest."""
+        self._sealer.note = note
+        return self._opener.note
 
     def missed_acks(self, now: float) -> float:
         """Estimates how many acknowledgements are overdue, from the cells in flight for over a round trip."""

@@ -30,6 +30,7 @@ def peer():
 def connect(monkeypatch, peer):
     """Makes a connection with a round trip of a second that was opened at time 0, and is never silent."""
     receiver = {"rtt": 1.0, "loss": 0.0, "heard_at": 1e9, "unconfirmed_upstream_bytes": 0}
+    receiver["exchange_notes.return_value"] = 0
     monkeypatch.setattr(module, "Receiver", lambda *_, **__: Mock(**receiver))
     monkeypatch.setattr(module.parity, "AVAILABLE", True)  # nothing is encoded, so any Python will do
 
@@ -37,7 +38,9 @@ def connect(monkeypatch, peer):
         hello = DownloaderHello(
             token=bytes(16), fair_rate=100, rtt=1.0, watch=False, wants_manifest=False, seeds=False
         )
-        established = Mock(hello=hello.encode().ljust(64, b"\0"), circuit=Mock(rtt=0.5))
+        established = Mock(
+            hello=hello.encode().ljust(64, b"\0"), circuit=Mock(rtt=0.5, loads_beyond_guard=[0, 0])
+        )
         connection = DownloadConnection(
             Mock(),
             to or peer(),

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from lanternfish.swarm.download.multipath import MultipathController, target_connection_count
+from lanternfish.swarm.download.multipath import MultipathController, target_claim, target_connection_count
 from lanternfish.swarm.download.peer_queue import PeerQueue
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS
 
@@ -45,6 +45,18 @@ def test_the_number_at_most_doubles_before_new_connections_are_measured(connect)
 def test_a_nearly_finished_download_keeps_more_connections(connect):
     working = [connect(50) for _ in range(6)]
     assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size
+
+
+def test_of_two_equal_downloads_the_older_claims_more_but_only_up_to_a_limit():
+    new, young, old, older, oldest = (
+        target_claim(DEFAULT_MULTIPATH_PARAMETERS, 200, 200_000, age_s) for age_s in (0, 60, 600, 3600, 1e6)
+    )
+    assert new == young < old < older == oldest
+
+
+def test_a_large_download_on_full_relays_keeps_two_connections_and_gives_way_on_them(connect):
+    multipath = steer([connect(30) for _ in range(2)])
+    assert (multipath.size, multipath.mean_weight) == (2, pytest.approx(0.18, abs=0.01))
 
 
 def test_a_small_download_on_full_relays_opens_the_connections_that_it_can_repay(connect):

@@ -16,6 +16,7 @@ from lanternfish.swarm.download.connection_state import (
     ConnectionState,
 )
 from lanternfish.swarm.download.outstanding import OutstandingChunks
+from lanternfish.swarm.download.weight import ConnectionWeight
 from lanternfish.swarm.messages import DownloaderMessage, SeederMessage
 from lanternfish.transport import DownlinkAllocator, Receiver
 from lanternfish.wire import parity
@@ -318,6 +319,7 @@ class DownloadConnection(OutstandingChunks):
         self._wants: list[tuple[int, int]] = []
         self._cancels: list[tuple[int, int]] = []
         self._hurried: list[int] = []
+        self.weight = ConnectionWeight()
         self.receiver = Receiver(
             host,
             established.keys,
@@ -476,6 +478,12 @@ class DownloadConnection(OutstandingChunks):
             self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_DECAY_S))
         if arrived:
             self.rate_when_heard = self.rate
+
+    def exchange_notes(self) -> None:
+        """Asks all five relays for the connection's weight, and learns the loads of the middle three."""
+        deference = self.weight.deference
+        self.circuit.defer(deference)
+        self.weight.loads = [*self.circuit.loads_beyond_guard, self.receiver.exchange_notes(deference)]
 
     def request_chunks(self, number: int, chunks: int, now: float, plain_only: bool = False) -> None:
         if plain_only:

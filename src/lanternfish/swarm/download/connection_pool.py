@@ -27,6 +27,7 @@ from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.progress import TRIED_IN_VAIN_AFTER_S
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
+from lanternfish.swarm.download.weight import share_out
 from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import DownlinkAllocator
@@ -107,7 +108,7 @@ class ConnectionPool(ChunkRouter):
         self._uri = uri
         self._owner = owner
         self._secret = host.random.randbytes(32)
-        self._refresh_holdings_at = now
+        self._refresh_holdings_at = self._weighed_at = now
         self.dialler = Dialler(
             host,
             circuits,
@@ -196,6 +197,7 @@ class ConnectionPool(ChunkRouter):
         self._end_trials(now)
         backing_off = self._is_backing_off(now)
         self.multipath.update_connection_target(self._established(now), chunks_left, backing_off, now)
+        self._weigh(now)
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
             self._signal(connection, ConnectionSignal.SURPLUS, now)
@@ -255,12 +257,25 @@ class ConnectionPool(ChunkRouter):
         """Measures every connection, and updates each connection's state according to its health."""
         for connection in self.connections:
             connection.update_rate_estimate(now)
-        best = max(
-            (connection.rate for connection in self.connections if connection.has_measured_rate), default=0
-        )
-        min_rate = 0 if self.multipath.fixed else self._tuning.degraded_rate_fraction * best
+        measured = [each for each in self.connections if each.has_measured_rate and not self.multipath.fixed]
+        best = max(measured, key=lambda connection: connection.rate, default=None)
         for connection in list(self.connections):
+            min_rate = 0.0
+            if best:  # A connection is not degraded for being slow by as much as it gives way.
+                lightness = min(1, connection.weight.felt / best.weight.felt)
+                min_rate = self._tuning.degraded_rate_fraction * best.rate * lightness
             self._signal(connection, connection.classify_health(min_rate, now), now)
+
+    def _weigh(self, now: float) -> None:
+        elapsed_s, self._weighed_at = now - self._weighed_at, now
+        for connection in self.connections:
+            connection.weight.follow(connection.delivered, elapsed_s)
+        rates = {
+            each.weight: each.rate_when_heard for each in self._established(now) if each.has_measured_rate
+        }
+        share_out(self.multipath.mean_weight, rates, elapsed_s)
+        for connection in self.connections:
+            connection.exchange_notes()
 
     def _end_trials(self, now: float) -> None:
         for trial in [each for each in self.connections if each.is_on_trial and now >= each.kept_until]:

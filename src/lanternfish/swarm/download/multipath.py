@@ -1,11 +1,12 @@
 """The multipath controller: how many connections a download keeps, and which of them it gives up.
 
-Relays share their uplinks equally among circuits, so on saturated relays a download's share of the network is
-proportional to its number of connections. The controller has two rules:
+On saturated relays, a download's share of the network is proportional to its *claim*, which is the sum of its
+connections' weights. `weight.py` divides that among them. The controller has two rules:
 
-1. **Size.** The number of connections rises with the download's rate, so all downloads open fewer on a busy
-   network. It also rises as the remaining work falls, so that short downloads go first. A connection is added
-   only if enough work remains to repay its circuits. No relay or seeder is told any download's size.
+1. **Size.** The claim rises with the download's rate, so all downloads claim less on a busy network. It also
+   rises as the remaining work falls, so that short downloads go first, and slowly with age, so that equal
+   ones end in turn. The number of connections follows the claim, while enough work remains to repay their
+   circuits. No relay or seeder is told any download's size.
 2. **Resampling.** Every few seconds one more connection is opened over a new random path, and then the one
    that is worth least is closed (Key, Massoulié and Towsley, "Path selection and multipath congestion
    control", 2007). Circuits thus stay where relays have room, and drift away from where they have none.
@@ -25,6 +26,10 @@ from lanternfish.swarm.download.tuning import MultipathParameters
 # A download with this rate and remaining work keeps `MultipathParameters.reference_size` connections.
 REFERENCE_CHUNKS_PER_S = 200.0
 REFERENCE_REMAINING_CHUNKS = 20_000
+REFERENCE_AGE_S, MAX_AGE_S = 60.0, 3600.0  # A download's age counts only between these.
+
+# A claim can exceed the number of connections. More of them then have the full weight, whatever their price.
+MAX_CLAIM = 48.0
 
 # The number of connections changes only when its smoothed target differs from it by more than this.
 CONNECTION_COUNT_HYSTERESIS = 0.75
@@ -36,11 +41,18 @@ INITIAL_CHUNKS_PER_S = 1200.0
 RATIONED_CHUNKS_PER_S = 16.0  # It assumes this for each connection instead, if it has had to wait for a turn.
 
 
-def target_connection_count(tuning: MultipathParameters, rate: float, chunks_left: int) -> float:
-    """Returns the number of connections for a download of this total rate and remaining work."""
+def target_claim(tuning: MultipathParameters, rate: float, chunks_left: int, age_s: float = 0) -> float:
+    """Returns the sum of the connections' weights, for a download of this rate, remaining work and age."""
     shortness = REFERENCE_REMAINING_CHUNKS / max(chunks_left, 1)
-    size = tuning.reference_size * math.pow(shortness, tuning.remaining_exponent)
-    size *= math.pow(rate / REFERENCE_CHUNKS_PER_S, tuning.rate_exponent)
+    claim = tuning.reference_size * math.pow(shortness, tuning.remaining_exponent)
+    claim *= math.pow(max(1, min(age_s, MAX_AGE_S) / REFERENCE_AGE_S), tuning.age_exponent)
+    return claim * math.pow(rate / REFERENCE_CHUNKS_PER_S, tuning.rate_exponent)
+
+
+def target_connection_count(
+    tuning: MultipathParameters, rate: float, chunks_left: int, age_s: float = 0
+) -> float:
+    size = target_claim(tuning, rate, chunks_left, age_s)
     size = max(size, tuning.min_size, rate / tuning.max_connection_rate)
     return min(size, rate / tuning.min_connection_rate)
 
@@ -62,8 +74,9 @@ class MultipathController:
         self.is_congested = False
         self.ration: int | None = None  # The size that `turn.py` allows, while the guards have a line.
         self.time_left_s = math.inf
+        self._claim = float(self.size)
         self._smoothed_size = float(self.size)
-        self._updated_at = self._resampled_at = now
+        self._started_at = self._updated_at = self._resampled_at = now
         self._nearly_done = False
         # The total rate and the number of proven connections when that rate last changed noticeably.
         self._plateau_rate, self._plateau_size = 0.0, 0
@@ -71,6 +84,13 @@ class MultipathController:
     @property
     def relays_have_room(self) -> bool:
         return self.typical_rate > self.tuning.uncongested_connection_rate
+
+    @property
+    def mean_weight(self) -> float:
+        """The weight that the connections should have on average. It is infinite if none should give way."""
+        if self.fixed or self.ration is not None:
+            return math.inf
+        return self._claim / self.size
 
     def set_ration(self, ration: int | None) -> None:
         self.ration = ration
@@ -199,7 +219,9 @@ class MultipathController:
         # connections to further peers.
         full_peers = sum(peer.is_uplink_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
-        wanted = target_connection_count(tuning, rate, chunks_left)
+        age_s = now - self._started_at
+        wanted = target_connection_count(tuning, rate, chunks_left, age_s)
+        self._claim = min(target_claim(tuning, rate, chunks_left, age_s), MAX_CLAIM)
         if self.background:  # It grows only while each connection is fast, and shrinks sooner than it grows.
             room = fmean(connection.rate for connection in active) / tuning.uncongested_connection_rate
             wanted = min(wanted, self.size * min(room, room**3))

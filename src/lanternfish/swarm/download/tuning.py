@@ -20,6 +20,7 @@ class MultipathParameters:
     reference_size: float = 9
     rate_exponent: float = 0.9
     remaining_exponent: float = 0.55
+    age_exponent: float = 0.2
     # A download opens no more connections if each would be slower than this, because acknowledgements and
     # keepalives would then cost too much.
     min_connection_rate: float = 8

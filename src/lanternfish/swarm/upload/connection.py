@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 from lanternfish.host import Host, TokenBucket, evict_oldest_entries
+from lanternfish.onion.layers import MAX_DEFERENCE
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
@@ -44,6 +45,8 @@ MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, INTRODUCTION_BURST_PER_CONNECTION = 1.0,
 
 MAX_UNUSED_TURNS_FRACTION = 0.1
 FULL_MESSAGE_INTERVAL_S = 6.0
+
+DEFERENCE_STEP_INTERVAL_S = 1.0
 
 _CHUNK_MESSAGES = frozenset({SeederMessage.CHUNK.value, SeederMessage.PACKED.value})
 
@@ -103,7 +106,9 @@ class UploadConnection(ChunkSupply):
             uplink_wait_s=uplink_wait_s,
         )
         self.circuit.source = self._poll
-        established.set_callbacks(self._sender.receive, self.close)
+        established.set_callbacks(self._receive, self.close)
+        self._deference, self._deferred_at = 0, now
+        self._exchange_notes(now)
         if hello.wants_manifest:
             self._want([(0, bits.lowest_n_bits(messages.CHUNKS_IN_PARCEL))])
         if hello.share and parity.AVAILABLE:
@@ -183,6 +188,22 @@ class UploadConnection(ChunkSupply):
             self._sender.close()
             self.circuit.close(now)
             self._on_close(self, now)
+
+    def _receive(self, payload: bytes, now: float) -> None:
+        self._sender.receive(payload, now)
+        self._exchange_notes(now)
+
+    def _exchange_notes(self, now: float) -> None:
+        """Tells the downloader the load of the lane's middle, and passes its deference on to the lane.
+
+        The guard's load is never told, because anybody could find the relay whose class follows it. The
+        deference moves slowly, or a hostile downloader could mark the circuit with a single cell.
+        """
+        middle_load, *_ = self.circuit.loads_beyond_guard or [0]
+        step = min(self._sender.exchange_notes(middle_load), MAX_DEFERENCE) - self._deference
+        if step and now >= self._deferred_at + DEFERENCE_STEP_INTERVAL_S:
+            self._deference, self._deferred_at = self._deference + (1 if step > 0 else -1), now
+            self.circuit.defer(self._deference)
 
     def _on_message(self, message: bytes, now: float) -> None:
         reader = Reader(message)
