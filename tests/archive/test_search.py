@@ -3,7 +3,7 @@ import tracemalloc
 import pytest
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.search import SearchIndex, file_names_matching_query
+from lanternfish.archive.search import SearchIndex
 from lanternfish.manifest import ShareUri
 
 LINK = str(ShareUri(bytes(32), 100))
@@ -44,8 +44,9 @@ def test_a_soft_hyphen_does_not_cut_a_word():
 
 
 def test_a_result_names_the_files_that_match():
-    assert file_names_matching_query(SONGS, "songs NOTES") == ["notes.txt"]
-    assert file_names_matching_query(SONGS, "songs") == [*SONGS.names]
+    index = SearchIndex([Catalogue("", "", (SONGS,))])
+    assert [*index.matching_files(0, "songs NOTES", None)[1]] == ["notes.txt"]
+    assert index.matching_files(0, "songs", None) == (0, {})
 
 
 def test_an_edition_without_names_encodes_as_it_was_signed():

@@ -23,7 +23,8 @@ SOURCE = Path(lanternfish.__file__).parent
 WAYS_TO_PEERS = {
     "client/seeds.py": (1, "client/seeds.py"),
     "client/anthologies.py": (1, "client/seeds.py"),  # An anthology serves only its members' open seedings.
-    "client/tasks/publish.py": (1, "client/tasks/publish.py"),
+    "client/tasks/companions.py": (1, "client/tasks/mirror.py"),
+    "client/tasks/publish.py": (2, "client/tasks/publish.py"),
     "client/tasks/download.py": (1, "client/tasks/download.py"),
     "client/tasks/catalogue_mirror.py": (3, "client/tasks/mirror.py"),
     "client/tasks/subscriber.py": (2, "client/tasks/mirror.py"),

@@ -7,6 +7,7 @@ from tests.model.checking import Checking
 from tests.model.competing import Competing
 from tests.model.confirming import Confirming
 from tests.model.curating import Curating
+from tests.model.describing import Describing
 from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
@@ -32,6 +33,7 @@ SCENES = {
         Everything,
         Nesting,
         Curating,
+        Describing,
         Competing,
         Confirming,
         Restoring,

@@ -31,6 +31,18 @@ def test_the_model_notices_a_planted_bug(name):
         play(bug.scene, *bug.steps)
 
 
+def test_a_description_goes_with_its_file_and_the_others_return():
+    play(
+        "describing",
+        call.describe("box-1/diary.txt", by_spreadsheet=True),
+        call.describe("box-1/tape.wav", by_spreadsheet=False),
+        call.exclude("box-1/diary.txt"),
+        call.kill(),
+        call.publish_again(),
+        call.clear("box-1/tape.wav"),
+    )
+
+
 def test_a_refused_unsubscription_leaves_an_awaited_catalogue_listed():
     play(
         "mirroring",

@@ -6,7 +6,7 @@ These names are kept stable. The rest of the package is not.
 from lanternfish.api.directory import Directory
 from lanternfish.api.lanternfish import Lanternfish
 from lanternfish.api.remote_file import RemoteFile
-from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo
+from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo, FileMatch
 from lanternfish.client.events import Progress, WaitingEvent
 from lanternfish.client.limits import Limits
 from lanternfish.runtime.errors import Refused
@@ -17,6 +17,7 @@ __all__ = [
     "CollectionInfo",
     "Directory",
     "FileInfo",
+    "FileMatch",
     "Lanternfish",
     "Limits",
     "Progress",

@@ -27,7 +27,7 @@ from lanternfish.api.arguments import (
     sharing_fields,
 )
 from lanternfish.api.remote_file import RemoteFile
-from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo
+from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo, FileMatch
 from lanternfish.client.events import (
     DownloadSaved,
     EditionPublished,
@@ -78,7 +78,7 @@ from lanternfish.library.requests import (
     takes_something_back,
 )
 from lanternfish.library.restores import HomeSummary
-from lanternfish.library.subscriptions import describe_replacement
+from lanternfish.library.subscriptions import SubscriptionTable, describe_replacement
 from lanternfish.library.validation import (
     errors_as_refusals,
     normalise_catalogue_link,
@@ -275,7 +275,26 @@ class Lanternfish:
 
         The filters are `creator`, `subject`, `language`, `rights` and `decade`. None sets no filter.
         """
+        self._await_catalogues()
+        stated = {name: str(value) for name, value in filters.items() if value is not None}
+        found = self._ask(SearchFollowed(words or "", stated))
+        for *_, about, _ in found:  # It is a list if it has come from another process.
+            about |= {name: tuple(value) for name, value in about.items() if isinstance(value, list)}
+        return [*map(CollectionInfo._make, found)]
 
+    def search_files(self, words: str) -> list[FileMatch]:
+        """Like `search`, but returns the files whose names or descriptions match."""
+        from lanternfish.daemon.searching import search_files
+
+        self._await_catalogues()
+        return [*map(FileMatch._make, search_files(self._database, words))]
+
+    def describe_files(self, link: str) -> dict[str, dict[str, Any]]:
+        """Returns the Dublin Core elements that a followed catalogue gives a collection's files, by path."""
+        described = SubscriptionTable(self._database).describe_files(self._resolve(link).link)
+        return {path: about.specified_elements() for path, about in described.items()}
+
+    def _await_catalogues(self) -> None:
         def awaited() -> list[str]:
             return [link for link, one in database.read_snapshot().catalogues.items() if one.awaited]
 
@@ -287,7 +306,7 @@ class Lanternfish:
                 self._update(links, max_patience_s=max_patience_s)
             except Refused as error:
                 if has_any():
-                    warnings.warn(f"Some catalogues are not searched, or are outdated. {error}", stacklevel=3)
+                    warnings.warn(f"Some catalogues are not searched, or are outdated. {error}", stacklevel=4)
                 elif max_patience_s is None:
                     raise
 
@@ -298,11 +317,6 @@ class Lanternfish:
             fetch(unsought, ABSENT_CATALOGUE_PATIENCE_S)
         if not has_any():
             fetch(awaited(), None)
-        stated = {name: str(value) for name, value in filters.items() if value is not None}
-        found = self._ask(SearchFollowed(words or "", stated))
-        for *_, about, _ in found:  # It is a list if it has come from another process.
-            about |= {name: tuple(value) for name, value in about.items() if isinstance(value, list)}
-        return [*map(CollectionInfo._make, found)]
 
     def catalogues(self) -> list[CatalogueInfo]:
         """Lists the followed catalogues that have been found."""

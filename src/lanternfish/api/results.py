@@ -10,6 +10,15 @@ class FileInfo(NamedTuple):
     size: int
 
 
+class FileMatch(NamedTuple):
+    """One file that a search has found."""
+
+    path: str
+    about: dict[str, Any]  # Its Dublin Core elements. There are none if only its name is known.
+    lasting_link: str  # To the file, in whichever edition the catalogue lists.
+    collection: str  # The link to its collection's exact bytes.
+
+
 class CollectionInfo(NamedTuple):
     """One collection of a followed catalogue."""
 

@@ -56,6 +56,13 @@ class AllowedEdition(msgspec.Struct, frozen=True):
     bytes: NonNegativeCount
 
 
+class DescribedFiles(msgspec.Struct, frozen=True):
+    """Names the part of the edition's companion that describes a collection's files."""
+
+    part: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]  # Its SHA-256.
+    files: NonNegativeCount
+
+
 class CatalogueEntry(msgspec.Struct, frozen=True):
     """One collection's entry in a catalogue: its name, link, size and descriptive metadata."""
 
@@ -79,6 +86,7 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     takedowns: NonNegativeCount | msgspec.UnsetType = msgspec.UNSET
     # The day on which it was first listed, or last gained files. A time would show when its publisher works.
     added: date | msgspec.UnsetType = msgspec.UNSET
+    described: DescribedFiles | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def links(self) -> tuple[str, ...]:
@@ -137,6 +145,10 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
     title: str
     publisher: str  # The publisher's self-declared name. Only the catalogue's key is authenticated.
     collections: tuple[CatalogueEntry, ...]
+    descriptions: str | msgspec.UnsetType = msgspec.UNSET  # The link of the companion that describes files.
+
+    def description_parts(self) -> tuple[str, ...]:
+        return tuple(sorted({one.described.part for one in self.collections if one.described}))
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
@@ -174,17 +186,18 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
                 and new.to_dublin_core() == old.to_dublin_core()
                 and {*old.links} <= {*new.links}
                 and (new.cover or not old.cover)
+                and old.described in (msgspec.UNSET, new.described)
             )
 
         return all(map(is_kept, earlier.collections))
 
     def changes_since(self, earlier: "Catalogue") -> EditionChanges:
-        known = {(item.link, item.description, item.about) for item in earlier.collections}
+        known = {(item.link, item.description, item.about, item.described) for item in earlier.collections}
         # Several collections may have one name, so each earlier one accounts for only one that is listed now.
         unmatched = Counter(item.name for item in earlier.collections)
         different, new, changed = [], list[int](), list[int]()
         for at, item in enumerate(self.collections):
-            if (item.link, item.description, item.about) in known:
+            if (item.link, item.description, item.about, item.described) in known:
                 unmatched[item.name] -= 1
             else:
                 different.append(at)
@@ -219,6 +232,7 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         values = _count_values(document)
         try:
             whole = msgspec.json.decode(document, type=cls)
+            descriptions = whole.descriptions and str(ShareUri.parse(whole.descriptions))
             for item in whole.collections:
                 ShareUri.parse(item.link)
                 for old in item.earlier or ():
@@ -232,7 +246,9 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             items[at] = item = _within_limits(unchecked, room_for_names, room_for_subjects)
             room_for_names -= sum(map(_size_of_name, item.names or ()))
             room_for_subjects -= len(item.about.subject or ()) if item.about else 0
-        catalogue = cls(title[:MAX_NAME_CHARACTERS], publisher[:MAX_NAME_CHARACTERS], tuple(items))
+        catalogue = cls(
+            title[:MAX_NAME_CHARACTERS], publisher[:MAX_NAME_CHARACTERS], tuple(items), descriptions
+        )
         # A reader stores the catalogue with every description spelled out, and must read that back.
         if values + len(items) > MAX_CATALOGUE_VALUES:
             _count_values(msgspec.json.encode(catalogue))

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from typing import Any, Self
 
 import msgspec
@@ -68,6 +69,11 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
         """Returns the elements that were specified, by name."""
         return {name: value for name, value in asdict(self).items() if value is not None}
 
+    @property
+    def caption(self) -> str:
+        """One line with the elements that tell one item from another."""
+        return " ".join("; ".join(filter(None, (self.title, self.creator, self.date, self.rights))).split())
+
     def with_defaults_from(self, earlier: "DublinCore") -> Self:
         """Returns this metadata with its unspecified elements filled in from `earlier`."""
         return replace(self, **earlier.specified_elements() | self.specified_elements())
@@ -118,6 +124,7 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
 DUBLIN_CORE_ELEMENTS = DublinCore.__struct_fields__
 
 
+@lru_cache(maxsize=256)  # A spreadsheet repeats its labels in every row.
 def dublin_core_element_for_label(label: str) -> str | None:
     """Maps a CSV column or BagIt tag, such as `Title`, `dc.title` or `DC-Title`, to a Dublin Core element."""
     name = re.sub("^(dc|dcterms)[-.:_]", "", label.strip().lower())

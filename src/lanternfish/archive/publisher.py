@@ -1,35 +1,19 @@
 """Signs an edition of a catalogue, and serves its one file from memory."""
 
 from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES
+from lanternfish.archive.companions import Part, PartsSource
 from lanternfish.archive.pointer import SignedEditionPointer, key_generation_of_version
 from lanternfish.archive.signer import CatalogueSigner
-from lanternfish.manifest import PIECE_SIZE, Manifest, ManifestFile, MerkleTree, build_verified_parcel, merkle
-from lanternfish.store import DamagedPiecesError, StoreError
+from lanternfish.store import StoreError
 
 
-class InMemoryEditionSource:
+class InMemoryEditionSource(PartsSource):
     """Serves a catalogue edition to downloaders from memory, so that disk damage cannot take it offline."""
 
     def __init__(self, document: bytes) -> None:
-        size = len(document)
-        self._pieces = [document[at : at + PIECE_SIZE] for at in range(0, size, PIECE_SIZE)]
-        self._tree = MerkleTree(
-            b"".join(merkle.piece_hash(merkle.leaf_hashes(piece), size) for piece in self._pieces)
+        super().__init__(
+            CATALOGUE_FILE_NAME, {CATALOGUE_FILE_NAME: Part.in_memory(document)}, is_folder=False
         )
-        self.manifest = Manifest.build(
-            CATALOGUE_FILE_NAME,
-            [ManifestFile((CATALOGUE_FILE_NAME,), size, self._tree.root)],
-            is_folder=False,
-        )
-
-    def pieces(self) -> set[int]:
-        return set(range(len(self._pieces)))
-
-    def read_piece(self, piece: int) -> bytes:
-        proof = self._tree.proof(piece) if len(self._pieces) > 1 else b""
-        if (parcel := build_verified_parcel(self.manifest, piece, proof, [self._pieces[piece]])) is None:
-            raise DamagedPiecesError([piece])
-        return parcel
 
 
 def sign_edition(

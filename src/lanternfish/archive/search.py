@@ -1,4 +1,4 @@
-"""Searches catalogues by title, Dublin Core description and file name, with SQLite's full-text index.
+"""Searches catalogues' collections, and their files' names and descriptions, with SQLite's full-text index.
 
 The index holds all that a search needs, including the entries, so its user need not keep any catalogue in
 memory. What exceeds `MAX_CACHE_BYTES` goes to a file. Queries and their results never touch the disk. One
@@ -13,13 +13,15 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.dublin_core import SEARCH_FILTERS
+from lanternfish.archive.dublin_core import SEARCH_FILTERS, DublinCore
+from lanternfish.archive.file_descriptions import DescribedFile, LoadPart, PartReader
 
 MAX_CACHE_BYTES = 24 << 20  # The rest of a larger index is written to its file.
 MAX_TITLE_CHARACTERS = (
@@ -36,6 +38,7 @@ MAX_INDEXED_FACET_VALUES = 300_000
 # Unicode normalisation can expand one character into eighteen. Normalised text is truncated to the original's
 # length in UTF-8 bytes plus this many characters.
 MAX_NORMALISATION_GROWTH = 32
+_BATCH = 256  # Described files are indexed this many at a time.
 _SLICE = 1024  # Text is normalised in slices of this many characters.
 
 # Scripts that are written without spaces, such as Chinese and Thai, are indexed one character at a time and
@@ -50,6 +53,8 @@ _PLAIN_LETTERS = str.maketrans("\u0131\u0142\u00f8\u0111\u0127", "ilodh", "\u00a
 
 _SCHEMA = (
     "CREATE VIRTUAL TABLE texts USING fts5(title, description, names, content='', prefix='1 2')",
+    "CREATE VIRTUAL TABLE file_texts USING fts5(own, collection, content='', columnsize=0)",
+    "CREATE TABLE files (id INTEGER PRIMARY KEY, row INTEGER, line BLOB)",
     "CREATE TABLE items (row INTEGER PRIMARY KEY, item BLOB)",
     "CREATE TABLE entries (row INTEGER PRIMARY KEY, link TEXT, title TEXT, sort_key BLOB, added TEXT)",
     "CREATE INDEX by_link ON entries (link)",
@@ -69,8 +74,22 @@ class SearchHit(NamedTuple):
 class SearchIndex:
     """A full-text index of the collections in several catalogues. Each collection has one row."""
 
-    def __init__(self, catalogues: Iterable[Catalogue], database: sqlite3.Connection | None = None) -> None:
-        """Indexes the catalogues, one at a time, in an empty database. By default that is in memory."""
+    def __init__(
+        self,
+        catalogues: Iterable[Catalogue],
+        database: sqlite3.Connection | None = None,
+        *,
+        load_part: LoadPart = lambda digest: None,
+        only_for: str | None = None,
+    ) -> None:
+        """Indexes the catalogues, one at a time, in an empty database. By default that is in memory.
+
+        An index that is `only_for` one query skips the described files that cannot match it.
+        """
+        self._load_part = load_part
+        self._only_words = None if only_for is None else _words(only_for)
+        self._described = 0  # How many files have been indexed.
+        self._matches: tuple[str, dict[int, array[int]]] = "", {}  # The last query's files, by row.
         self.database = database or sqlite3.connect(":memory:", check_same_thread=False)
         self.size = 0  # The number of rows, including those of catalogues that have been removed.
         self._first_rows: list[int] = []
@@ -84,17 +103,63 @@ class SearchIndex:
 
     def extend(self, catalogues: Iterable[Catalogue]) -> None:
         for catalogue in catalogues:
+            self._add_described_files(catalogue.collections)
             self._add(catalogue.collections)
             del catalogue  # Otherwise it would stay in memory while the next one is decoded.
 
     def remove(self, at: int) -> None:
         """Removes one catalogue. The full-text table cannot delete its words, so searches skip them."""
-        for table in "items", "entries", "facets":
+        for table in "items", "entries", "facets", "files":
             self.database.execute(f"DELETE FROM {table} WHERE row >= ? AND row < ?", self._bounds_of(at))
         del self._first_rows[at]
+        self._matches = "", {}
 
     def _bounds_of(self, at: int) -> list[int]:
         return [*self._first_rows, self.size][at : at + 2]
+
+    def _add_described_files(self, items: tuple[CatalogueEntry, ...]) -> None:
+        reader, self._matches = PartReader(), ("", {})
+        for row, item in enumerate(items, self.size) if self._only_words != [] else ():
+            if not (item.described and (part := self._load_part(item.described.part))):
+                continue
+            title = _spaced(plain := _plain(_title(item)))
+            needed = [word for word in self._only_words or () if word not in plain and word.isascii()]
+            lines = reader.read(part, partial(_may_have_words, needed) if needed else bool)
+            while batch := [*enumerate(islice(lines, _BATCH), self._described)]:
+                self._described += len(batch)
+                self.database.executemany(
+                    "INSERT INTO file_texts (rowid, own, collection) VALUES (?, ?, ?)",
+                    ((id, _spaced(_plain(_text_of_file(one))), title) for id, one in batch),
+                )
+                self.database.executemany(
+                    "INSERT INTO files VALUES (?, ?, ?)",
+                    ((id, row, msgspec.msgpack.encode(one)) for id, one in batch),
+                )
+
+    def _described_matches(self, query: str) -> dict[int, "array[int]"]:
+        """Returns the files that have every word, except for any that their collection's title supplies."""
+        if self._matches[0] != query:
+            found: defaultdict[int, array[int]] = defaultdict(lambda: array("I"))
+            if self._described and (phrases := _phrases(query)):
+                select = "SELECT row, id FROM file_texts(?) JOIN files ON id = file_texts.rowid"
+                for row, id in self.database.execute(
+                    select, [f"({' '.join(phrases)}) AND own: ({' OR '.join(phrases)})"]
+                ):
+                    found[row].append(id)
+            self._matches = query, dict(found)
+        return self._matches[1]
+
+    def matching_files(self, row: int, query: str, limit: int | None) -> tuple[int, dict[str, DublinCore]]:
+        """Returns how many files of a collection match, and the first of those with their descriptions."""
+        if ids := self._described_matches(query).get(row):
+            lines = (
+                self.database.execute("SELECT line FROM files WHERE id = ?", [id]).fetchone()[0]
+                for id in ids[:limit]
+            )
+            files = (msgspec.msgpack.decode(line, type=DescribedFile) for line in lines)
+            return len(ids), {one.file: one.truncated_to_limits() for one in files}
+        names = _best_names(self.hit(row).item.names or (), query)
+        return len(names), dict.fromkeys(names[:limit], DublinCore())
 
     def _add(self, items: tuple[CatalogueEntry, ...]) -> None:
         def rows() -> Iterator[tuple[int, CatalogueEntry]]:
@@ -148,20 +213,33 @@ class SearchIndex:
         ]
         if link:
             conditions.append(("+rowid IN (SELECT row FROM entries WHERE link = ?)", (link,)))
-        if words := _words(query):
-            conditions.append(("texts MATCH ?", (" ".join(f'"{_spaced(word)}"*' for word in words),)))
+        by_files = self._described_matches(query)
+        allowed = {*self._select("entries", conditions, "rowid")} if by_files else set()
+        if phrases := _phrases(query):
+            conditions.append(("texts MATCH ?", (" ".join(phrases),)))
             conditions.append(("EXISTS (SELECT 1 FROM entries WHERE row = texts.rowid)", ()))
             table, order = "texts", "bm25(texts, 10, 3, 1)"
         elif query.strip():
             return SearchResults(self, array("I"))
         else:
             table, order = "entries", "sort_key, rowid" if by_title else "rowid"
+        rows = self._select(table, conditions, order)
+        rows.extend(
+            sorted(
+                allowed.intersection(by_files).difference(rows), key=lambda row: (-len(by_files[row]), row)
+            )
+        )
+        return SearchResults(self, rows)
+
+    def _select(
+        self, table: str, conditions: list[tuple[str, tuple[str | bytes, ...]]], order: str
+    ) -> "array[int]":
         where = " AND ".join(["1", *(condition for condition, _ in conditions)])
         rows = self.database.execute(
             f"SELECT rowid FROM {table} WHERE {where} ORDER BY {order}",
             [value for _, values in conditions for value in values],
         )
-        return SearchResults(self, array("I", (row for (row,) in rows)))
+        return array("I", (row for (row,) in rows))
 
     def locate(self, row: int) -> tuple[int, int]:
         """Returns the index of a row's catalogue, and the collection's index within it."""
@@ -247,13 +325,26 @@ def count_facets(results: SearchResults) -> dict[str, list[tuple[str, int]]]:
     }
 
 
-def file_names_matching_query(item: CatalogueEntry, query: str) -> list[str]:
-    """Returns the collection's file names that contain the most query words, or all names if none matches."""
-    names = item.names or ()
+def _best_names(names: tuple[str, ...], query: str) -> list[str]:
+    """Returns the file names that contain the most of the query's words, if any contains one."""
     words = _words(query)
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
     best = max(scores, default=0)
-    return [name for name, score in zip(names, scores, strict=True) if score == best] if best else [*names]
+    return [name for name, score in zip(names, scores, strict=True) if score == best] if best else []
+
+
+def _text_of_file(file: DescribedFile) -> str:
+    values = (value for value in msgspec.structs.astuple(file) if value)
+    return "\n".join(value if isinstance(value, str) else "\n".join(value) for value in values)
+
+
+def _may_have_words(words: list[str], line: bytes) -> bool:
+    text = "" if b"\\u" in line else _plain(line.decode())  # JSON may spell any letter as a number.
+    return not text or all(word in text for word in words)
+
+
+def _phrases(query: str) -> list[str]:
+    return [f'"{_spaced(word)}"*' for word in _words(query)]
 
 
 def _title(item: CatalogueEntry) -> str:

@@ -1,7 +1,8 @@
 """The `catalogue` commands, which publish, subscribe to, browse, search and mirror catalogues."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -37,10 +38,12 @@ from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
+    from lanternfish.archive.dublin_core import DublinCore
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.client.limits import Limits
     from lanternfish.library.subscriptions import Subscription, SubscriptionTable
 
+MAX_FILES_SHOWN = 10  # Of each collection that a search has found. With --json, all are given.
 NO_SUBSCRIPTIONS_MESSAGE = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
 
 
@@ -121,23 +124,29 @@ def browse(common: CommonOptions, which: str | None, news: bool, cite: bool) -> 
 @click.option("--decade", help="Only those of a decade, such as 1970s.")
 @common
 def search(common: CommonOptions, words: tuple[str, ...], **options: str | None) -> None:
-    """Find collections by title, description and file name. The words never leave this machine."""
+    """Find collections and files by their names and descriptions. The words never leave this machine."""
     from lanternfish.archive.search import SearchIndex
+    from lanternfish.library.database import Database
 
     filters = {name: value for name, value in options.items() if value}
     if not (words or filters):
         raise click.UsageError("Give some words to look for, or a filter such as --subject.")
-    found = [
-        (known, [hit.place for hit in SearchIndex([known.catalogue]).search(" ".join(words), filters)])
-        for known in _chosen(common, None)
-        if known.catalogue
-    ]
-    for subscription, places in found:
-        if places and (edition := subscription.catalogue):
+    query, load, is_found = " ".join(words), Database(common.home).load_document, False
+    for known in _chosen(common, None):
+        if not (edition := known.catalogue):
+            continue
+        index = SearchIndex([edition], load_part=load, only_for=query)
+        if places := index.search(query, filters).rows:
             # Only a lasting link lets `get` ask a large catalogue's own seeders.
-            is_large = bool(subscription.uri.seeders_topic(len(edition.collections)))
-            _show(common, subscription, places, cite=is_large)
-    if not common.json and not any(places for _, places in found):
+            is_large, is_found = bool(known.uri.seeders_topic(len(edition.collections))), True
+            limit = None if common.json else MAX_FILES_SHOWN
+            _show(common, known, places, is_large, partial(index.matching_files, query=query, limit=limit))
+        if known.lacks_descriptions:
+            print_notice(
+                f"The descriptions of the files in {edition.title} have not all arrived, so this search may"
+                " have missed some. Run `lanternfish catalogue update`."
+            )
+    if not (common.json or is_found):
         print_notice(f"No collection has all of those {'values' if filters else 'words'}.")
 
 
@@ -326,21 +335,36 @@ def _show_heading(common: CommonOptions, subscription: "Subscription", unrecorde
 
 
 def _show(
-    common: CommonOptions, subscription: "Subscription", places: Sequence[int], cite: bool = False
+    common: CommonOptions,
+    subscription: "Subscription",
+    places: Sequence[int],
+    cite: bool = False,
+    files_at: "Callable[[int], tuple[int, dict[str, DublinCore]]]" = lambda place: (0, {}),
 ) -> None:
     import msgspec
 
-    from lanternfish.manifest.citation import ListedCollection
+    from lanternfish.manifest.citation import Citation, ListedCollection
 
     _show_heading(common, subscription)
     news = subscription.change_status_by_index()
     for place in places:
         assert subscription.catalogue
         item = subscription.catalogue.collections[place]
-        lasting = str(ListedCollection(subscription.uri.key, item.lasting_name, item.id or ""))
+        lasting = ListedCollection(subscription.uri.key, item.lasting_name, item.id or "")
+        count, files = files_at(place)
         if common.json:
             head = {"event": "collection", "signer": subscription.uri.fingerprint, "news": news.get(place)}
-            print_json(head | msgspec.to_builtins(item) | {"lasting_link": lasting})
+            matching = [
+                {
+                    "path": path,
+                    "about": about.specified_elements(),
+                    "lasting_link": str(Citation(lasting, path)),
+                }
+                for path, about in files.items()
+            ]
+            print_json(
+                head | msgspec.to_builtins(item) | {"lasting_link": str(lasting), "matching_files": matching}
+            )
             continue
         print_result("")
         print_result(
@@ -351,6 +375,10 @@ def _show(
             text = "; ".join(value) if name == "subject" else " ".join(value.split())
             label = "Licence" if name == "rights" else name.capitalize()
             print_result(f"    {text}" if name == "description" else f"    {label}: {text}")
+        for path, about in files.items():
+            print_result(f"    File: {path}  {about.caption}".rstrip())
+        if count > len(files):
+            print_result(f"    and {count - len(files):,} more files")
         print_result(f"    {lasting if cite else item.link}")
     if not common.json:
         print_result("")

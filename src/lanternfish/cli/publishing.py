@@ -82,7 +82,8 @@ if TYPE_CHECKING:
     type=(WatchedPath(), str, str),
     multiple=True,
     metavar="PATH FIELD TEXT",
-    help="A title, creator, date, rights, language, subject, cover or other field. Remembered. Repeatable.",
+    help="A field of a collection or of a file in one, such as title, creator, date, rights or cover."
+    " Remembered. Repeatable.",
 )
 @click.option(
     "--csv",
@@ -262,7 +263,8 @@ def _show_changes(preview: dict[str, Any]) -> None:
             details.append(f"cited as {one['lasting_name']}")
         print_result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
         for field in one["fields"]:
-            value = (one["about"] | {"cover": one["cover"], "allowed_editions": "changed"}).get(field)
+            others = {"allowed_editions": "changed", "file_descriptions": f"{one['described_files']:,}"}
+            value = (one["about"] | {"cover": one["cover"]} | others).get(field)
             text = "; ".join(value) if isinstance(value, tuple) else value or "none"
             print_result(f"{'':9}{field.replace('_', ' ')}: {shown(' '.join(text.split()))}")
         if one["trouble"]:

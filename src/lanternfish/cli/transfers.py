@@ -223,7 +223,10 @@ def share(
 @limits
 def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
+    from lanternfish.archive.dublin_core import DublinCore
+    from lanternfish.library.database import Database
     from lanternfish.library.requests import ListFiles
+    from lanternfish.library.subscriptions import SubscriptionTable
     from lanternfish.manifest.names import is_within, shown
 
     print_event, absent = print_event_json if common.json else EventPrinter(), list[str]()
@@ -241,11 +244,17 @@ def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
         if not listed:
             absent.append(f"{event['name']} has no file or folder {shown(within)}.")
             return
+        described = {}
+        with contextlib.suppress(OSError, Refused):  # Listing a collection needs nothing from the home.
+            if (database := Database(common.home)).path.exists():
+                described = SubscriptionTable(database).describe_files(str(uri))
         for index, path, size in listed:
+            about = described.get(str(path)) or DublinCore()
             if common.json:
-                print_json({"event": "file", "index": index, "path": path, "size": size})
+                extra = {"about": about.specified_elements()} if path in described else {}
+                print_json({"event": "file", "index": index, "path": path, "size": size} | extra)
             else:
-                print_result(f"{format_size(size):>9}  {path}")
+                print_result(f"{format_size(size):>9}  {path}" + (about.caption and f"  {about.caption}"))
         if not common.json:
             print_notice(f"{format_size(sum(size for *_, size in listed)):>9}  in all, in {event['name']}")
 

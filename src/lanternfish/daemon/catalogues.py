@@ -15,14 +15,13 @@ import msgspec
 
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, EditionChanges
-from lanternfish.archive.dublin_core import SEARCH_FILTERS
+from lanternfish.archive.dublin_core import SEARCH_FILTERS, DublinCore
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.archive.search import (
     MAX_CACHE_BYTES,
     MAX_TITLE_CHARACTERS,
     SearchIndex,
     count_facets,
-    file_names_matching_query,
 )
 from lanternfish.client.client import Client
 from lanternfish.client.task import OneShotTask
@@ -334,7 +333,7 @@ class CatalogueService:
         """
         followed = self._client.library.database.read_snapshot().catalogues
         documents = _documents(followed)
-        kept = [link for link in self._outlines if self._indexed[link].document == documents.get(link)]
+        kept = [link for link in self._outlines if _contents(self._indexed[link]) == documents.get(link)]
         rows = sum(self._outlines[link].collections for link in kept)
         if self._index and self._index.size < 2 * rows and self._outlines.keys() <= documents.keys():
             with contextlib.suppress(Refused):  # A new index needs less room.
@@ -377,7 +376,7 @@ class CatalogueService:
                         index.remove(at)
                     index.extend(each)
                 else:
-                    index = SearchIndex(each, storage)
+                    index = SearchIndex(each, storage, load_part=database.load_document)
             titles = dict(reversed([*islice(index.links_and_titles(), MAX_PRELOADED_TITLES)]))
         except sqlite3.Error as error:
             storage.close()  # The home needs back the space that the unfinished index took.
@@ -434,9 +433,11 @@ class CatalogueService:
         if asked.scarce_first:
             hits = hits.sorted_by_link(lambda link: self.seeders.get(link, 1.5))
         found = []
-        for at, item, place in map(index.hit, hits.rows[asked.offset : asked.offset + asked.limit]):
-            heading, names = headings[at], file_names_matching_query(item, asked.words)[:MAX_NAMES_SHOWN]
-            about = item.to_dublin_core()
+        for row in hits.rows[asked.offset : asked.offset + asked.limit]:
+            at, item, place = index.hit(row)
+            matching_files, names = index.matching_files(row, asked.words, MAX_NAMES_SHOWN)
+            names = names or dict.fromkeys((item.names or ())[:MAX_NAMES_SHOWN], DublinCore())
+            heading, about = headings[at], item.to_dublin_core()
             found.append(
                 {key: getattr(item, key) for key in ("name", "link", "files", "bytes", "description")}
                 | {
@@ -450,7 +451,8 @@ class CatalogueService:
                 | {"catalogue": heading["title"], "catalogue_link": heading["link"]}
                 | {"publisher": heading["publisher"], "signer": heading["signer"]}
                 | {"seeders": self.seeders.get(item.link), "news": _change_status(news[at], place)}
-                | {"names": [{"path": name, "media": media_kind_of_file(name)} for name in names]}
+                | {"names": [_describe_name(*one) for one in names.items()], "matching_files": matching_files}
+                | {"described": _describe_descriptions(item, records[heading["link"]])}
             )
         facets = {
             name: [{"value": value, "count": count} for value, count in values]
@@ -488,8 +490,13 @@ def _forget_oldest(counts: dict[Any, Any]) -> None:
         del counts[key]
 
 
-def _documents(followed: dict[str, SubscriptionRecord]) -> dict[str, str]:
-    return {link: record.document for link, record in followed.items() if record.document}
+def _documents(followed: dict[str, SubscriptionRecord]) -> dict[str, object]:
+    return {link: _contents(record) for link, record in followed.items() if record.document}
+
+
+def _contents(record: SubscriptionRecord) -> object:
+    """Returns a value that changes whenever there is something else to index."""
+    return record.document, record.lacks_descriptions
 
 
 def _change_status(news: EditionChanges | None, place: int) -> str | None:
@@ -497,6 +504,17 @@ def _change_status(news: EditionChanges | None, place: int) -> str | None:
         if place in places[(at := bisect_left(places, place)) : at + 1]:
             return status
     return None
+
+
+def _describe_name(name: str, about: DublinCore) -> dict[str, Any]:
+    elements = about.specified_elements()
+    return {"path": name, "media": media_kind_of_file(name)} | ({"about": elements} if elements else {})
+
+
+def _describe_descriptions(item: CatalogueEntry, record: SubscriptionRecord) -> dict[str, Any] | None:
+    if not item.described:
+        return None
+    return {"files": item.described.files, "id": item.described.part, "awaited": record.lacks_descriptions}
 
 
 def _cover_url(item: CatalogueEntry) -> str | None:

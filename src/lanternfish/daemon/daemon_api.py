@@ -49,12 +49,19 @@ from lanternfish.daemon.queries import (
     SummariseTransfer,
 )
 from lanternfish.daemon.setup import SetupService
-from lanternfish.daemon.views import TransferSnapshot, TransferStatusViews, list_files, render_piece_map
+from lanternfish.daemon.views import (
+    TransferSnapshot,
+    TransferStatusViews,
+    list_files,
+    render_piece_map,
+    with_descriptions,
+)
 from lanternfish.host import PathQueue
 from lanternfish.library import keys, requests
 from lanternfish.library.earlier_editions import find_earlier_edition
 from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.stated_rules import refuse_empty_pattern
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.library.validation import (
     absolute_path,
@@ -322,8 +329,18 @@ class DaemonApi(Api):
         if contents is None:
             raise Refused(NO_MANIFEST_MESSAGE)
         queue = PathQueue("views", tasks[0].path) if tasks else "views"
-        return await self._host.await_job_unless_silent(
+        listing = await self._host.await_job_unless_silent(
             queue, partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
+        )
+        if not query.described_by:
+            return listing
+        table, catalogue = (
+            SubscriptionTable(self._client.library.database),
+            normalise_catalogue_link(query.described_by),
+        )
+        describe = partial(with_descriptions, listing, table, str(contents.manifest.uri), catalogue)
+        return await self._host.await_blocking_job(
+            "descriptions", partial(describe, in_full=bool(query.indices))
         )
 
     async def _exclude(self, query: requests.ExcludeFiles) -> dict[str, Any] | None:

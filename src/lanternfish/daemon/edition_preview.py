@@ -1,5 +1,6 @@
 """Previews how a new catalogue edition would differ from the last."""
 
+import base64
 import os
 from collections import Counter
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from lanternfish.library.contents import content_of_hashed, read_content
+from lanternfish.library.described_files import next_descriptions
 from lanternfish.library.descriptions import MetadataResolver
 from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.library import Library
@@ -60,6 +62,8 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
             row["status"] = "changed"
         if stated := imported.get(row["path"]):
             row["imported"] = stated.description.specified_elements()
+            if packed := request.described_files.get(row["path"]):
+                row["imported_files"] = base64.b64encode(packed).decode()
     rows += [_blank(one.path, "removed") for one in succession.dropped if one.root and one.path not in absent]
     last_number = choices.published_edition.number if choices.published_edition else 0
     counts = Counter(row["status"] for row in rows)
@@ -80,7 +84,9 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     row = {"path": path, "name": shown(Path(path).name), "status": status, "about": {}, "described": False}
     return (
         row
-        | dict.fromkeys(("files", "bytes", "added", "edited", "deleted", "damaged", "withdrawn"), 0)
+        | dict.fromkeys(
+            ("files", "bytes", "added", "edited", "deleted", "damaged", "withdrawn", "described_files"), 0
+        )
         | {"fields": [], "bad_names": 0}
         | dict.fromkeys(("cover", "trouble", "moved_from", "lasting_name", "former_lasting_name"))
     )
@@ -147,6 +153,12 @@ def _row(
     row["fields"] = [
         name for name in CollectionDescription.__struct_fields__ if old.get(name) != new.get(name)
     ]
+    link = listing.link if listing and is_same else None
+    described = next_descriptions(
+        library.database.load_document, request.described_files.get(path), origin, item, link, now
+    )
+    row["described_files"] = described.files
+    row["fields"] += ["file_descriptions"] * (described.reference != ((item and item.described) or None))
     if listing and item:
         row["described"] = bool(row["fields"])
         choices = library.database.choices

@@ -44,6 +44,7 @@ class ListTransferFiles(SummariseTransfer, tag="files", frozen=True):
     search: str = ""
     offset: NonNegativeCount = 0
     limit: NonNegativeCount = 1000
+    described_by: str | None = None  # A followed catalogue, whose descriptions of the files are wanted too.
 
 
 class InspectLink(Request, tag="look", frozen=True):

@@ -24,7 +24,7 @@ from lanternfish.daemon.daemon_api import DaemonApi, cite_link
 from lanternfish.daemon.edition_watch import CATCHING_UP_S, EditionWatch
 from lanternfish.daemon.player import NO_MANIFEST_MESSAGE
 from lanternfish.daemon.queries import CiteLink, InspectLink, ListTransferFiles
-from lanternfish.daemon.views import TransferSnapshot, list_files
+from lanternfish.daemon.views import TransferSnapshot, list_files, with_descriptions
 from lanternfish.host import TaskGroup
 from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.library.gate import CopiedCollection, Edition
@@ -98,8 +98,11 @@ class ReadingRoom:
                 await self._wait_while_catching_up(self.offered_catalogues())
                 found = await self._search(asked, self._links_in_doubt, self._not_dark)
                 for one in found["collections"]:
-                    if one["cover"] and not self._may_quote(one["link"]):
-                        one["cover"] = None
+                    if (one["cover"] or one["described"]) and not self._may_quote(one["link"]):
+                        one |= {
+                            "cover": None,
+                            "names": [name for name in one["names"] if "about" not in name],
+                        }
                 return found
             case "look":
                 await self.require_offered(link := _decode(InspectLink, params).link)
@@ -113,8 +116,17 @@ class ReadingRoom:
                 query = _decode(ListTransferFiles, params)
                 # Visitors are not told which of the files the operator has chosen or saved.
                 contents = TransferSnapshot(manifest := await self.fetch_manifest(query.id), frozenset(), ())
-                listing = partial(list_files, contents, None, query.search, query.offset, query.limit)
+                listing = partial(
+                    list_files, contents, query.indices, query.search, query.offset, query.limit
+                )
                 files = await self._host.await_blocking_job("visitors", listing)
+                if catalogue := query.described_by:
+                    table = SubscriptionTable(self._client.library.database)
+                    describe = partial(
+                        with_descriptions, files, table, query.id, catalogue, in_full=bool(query.indices)
+                    )
+                    await self._host.await_blocking_job("visitors", describe)
+                    await self._offered_catalogue(catalogue)
                 await self.require_offered(query.id, manifest)
                 return files
             case "cite":  # The answer holds only what the visitor has sent.

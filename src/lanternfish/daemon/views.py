@@ -19,6 +19,7 @@ from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.host import PathQueue
 from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.library.rounds import union_of_files
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.manifest.names import composed
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -320,6 +321,17 @@ def list_files(
     files = [_file(contents, index) for index in list(matches)[offset : offset + limit]]
     saved = _saved_files(contents, [one["index"] for one in files if one["verified_bytes"] == one["size"]])
     return {"matches": len(matches), "files": [one | {"saved": one["index"] in saved} for one in files]}
+
+
+def with_descriptions(
+    listing: dict[str, Any], table: SubscriptionTable, link: str, catalogue: str, *, in_full: bool
+) -> dict[str, Any]:
+    """Adds `about` to the described files. Unless it is `in_full`, that lacks the long `description`."""
+    described = table.describe_files(link, [catalogue])
+    for file in listing["files"]:
+        if about := described.get(file["path"]):
+            file["about"] = (about if in_full else replace(about, description=None)).specified_elements()
+    return listing
 
 
 def _saved_files(contents: TransferSnapshot, received: list[int]) -> set[int]:

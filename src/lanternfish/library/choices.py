@@ -226,6 +226,9 @@ class LibrarySnapshot:
         holders += [listing for edition in self.editions.values() for listing in edition.listings]
         holders += [listing for edition in self.editions.values() for listing in edition.retired or ()]
         digests = [holder.document for holder in holders] + [one.reduced for one in self.editions.values()]
+        listings = (one for one in holders if isinstance(one, PublishedCollection))
+        digests += [digest for one in listings for digest in (one.typed_files, one.described_files)]
+        digests += chain.from_iterable(one.description_parts for one in self.catalogues.values())
         digests += chain.from_iterable(self.derived.of(self.paths, SharedPathRecord.documents).values())
         return {*filter(None, digests), *(mark.document for mark in self.withheld.values())}
 

@@ -22,11 +22,13 @@ from lanternfish.archive.covers import (
     MAX_TOTAL_COVER_BYTES,
     make_cover_thumbnail,
 )
+from lanternfish.archive.file_descriptions import with_descriptions_link
 from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import issued_links, links, taken_back
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.cover_files import describe_unfit_cover
+from lanternfish.library.described_files import FileDescriptions, next_descriptions, require_within_limits
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.gate import Gate, OwnCollection
 from lanternfish.library.keys import load_or_create_signer, require_key_of_edition, signer_for_publishing
@@ -71,6 +73,7 @@ class UnsignedEdition(NamedTuple):
     succession: Succession
     lasting_names: dict[str, str]
     ids: dict[str, str]
+    described: dict[str, FileDescriptions]
     remarks: list[str]  # What its publisher should hear about, since it ends something.
 
 
@@ -95,6 +98,18 @@ def draft_edition(
         )
         for path, one in readings.items()
     }
+    described = {
+        path: next_descriptions(
+            library.database.load_document,
+            request.described_files.get(path),
+            succession.predecessors.get(path),
+            describer.last_entry(path),
+            str(one.shared_path.manifest.uri),
+            _names(one.shared_path),
+        )
+        for path, one in readings.items()
+    }
+    require_within_limits(described.values())
     ids = _choose_ids(succession, describer, names, request)
     room_for_names = MAX_FILE_NAMES_BYTES // max(1, len(readings))
     room_for_cover = min(
@@ -112,7 +127,7 @@ def draft_edition(
         """Of identical folders, the last gives the entry, so a bare copy must come first."""
         origin = succession.predecessors.get(path)
         history = links_listed_for(choices, origin.root) if origin else []
-        return bool(entries[path].typed.specified_elements()), len(history)
+        return bool(entries[path].typed.specified_elements() or described[path].files), len(history)
 
     def claim_to_name(path: str) -> tuple[bool, bool, int]:
         """They have one link, and so one lasting name: a stated one, or else the one that was cited."""
@@ -156,6 +171,7 @@ def draft_edition(
             id=ids[cited_path[item.link]],
             takedowns=takedowns or msgspec.UNSET,
             added=before.added if before and before.files >= item.files else today,
+            described=described[path].reference or msgspec.UNSET,
         )
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(CANNOT_ALLOW_MESSAGE)
@@ -169,16 +185,22 @@ def draft_edition(
         remarks.append(
             f"{join_truncated(renamed, MAX_REMARKS_OF_A_KIND, ' ')} To choose a name, use --cite-as."
         )
+    if lost := [shown(path) for path, one in described.items() if one.is_lost]:
+        remarks.append(
+            f"This home lacks the descriptions of the files in {join_truncated(lost, MAX_REMARKS_OF_A_KIND)}."
+            " Import them again."
+        )
     listed = sorted(items.values(), key=lambda item: (item.name, item.link))
     publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
+    title = request.title or require_previous_edition(library.database).title
+    parts = {one.reference.part: one.published for one in described.values() if one.reference}
     return UnsignedEdition(
-        Catalogue(
-            request.title or require_previous_edition(library.database).title, publisher, tuple(listed)
-        ),
+        with_descriptions_link(Catalogue(title, publisher, tuple(listed)), parts.get),
         entries,
         succession,
         names,
         ids,
+        described,
         remarks,
     )
 
@@ -246,6 +268,9 @@ def commit_published_edition(
         for path, reading in readings.items():
             link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]
             before = edition.succession.predecessors.get(path)
+            typed_files, described_files = (
+                library.database.add_document(part) if part else None for part in edition.described[path][:2]
+            )
             listings.append(
                 PublishedCollection(
                     path,
@@ -269,6 +294,8 @@ def commit_published_edition(
                     ),
                     takedowns=takedowns[link],
                     cited_id=edition.ids[path],
+                    typed_files=typed_files,
+                    described_files=described_files,
                 )
             )
         document = library.database.add_document(content)
@@ -291,7 +318,7 @@ def commit_published_edition(
         draft.transfers[id] = replace(draft.transfers[id], predecessors=None)
         allowed = (one.link for one in catalogue.allowed_editions())
         taken_back.note_signed(draft, [*allowed, *(one.root for one in listings)])
-        subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
+        subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue, is_own=True)
 
 
 def examine_edition(library: Library) -> None:
@@ -323,6 +350,7 @@ def sign_takedown(library: Library, unix_time: float) -> None:
         catalogue = _load(library, last.document)[1].without(
             {*(last.taken_down or ())}, counts_by_listed_link(draft)
         )
+        catalogue = with_descriptions_link(catalogue, library.database.load_document)
         content = catalogue.encode()
         pointer = sign_edition(
             signer, content, SignedEditionPointer.decode(signer.uri, last.pointer), unix_time
@@ -334,7 +362,9 @@ def sign_takedown(library: Library, unix_time: float) -> None:
             reduced=library.database.add_document(content),
             takedown="signed",
         )
-        SubscriptionTable(library.database).store_if_newer_in_transaction(draft, pointer, catalogue)
+        SubscriptionTable(library.database).store_if_newer_in_transaction(
+            draft, pointer, catalogue, is_own=True
+        )
 
 
 def note_takedown_announced(library: Library, pointer: bytes) -> None:

@@ -119,7 +119,7 @@ class Gate:
         if own.taken_down is None and (choices.exclusion_rules_by_path or choices.withdrawn_contents):
             return "it has not been compared with your exclusions yet"
         # Where exclusions may have been lost, a cover or a description may be from an excluded file.
-        for listing in (one for one in own.listed() if one.quoted):
+        for listing in (one for one in own.listed() if one.quoted or one.described_files):
             path = choices.paths.get(hashed_record_key(listing.root))
             if not (path and path.rules) or path.doubted or path.copy_hold:
                 return choices.why_not_served(listing.root, listing.link)

@@ -5,15 +5,19 @@ The terminal, the API, Python and the page all come here. Every function here bl
 
 import contextlib
 import os
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from lanternfish.archive.dublin_core import DublinCore
+from lanternfish.archive.file_descriptions import decode_part, encode_part
 from lanternfish.library import taken_back
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.cover_files import cover_fault
 from lanternfish.library.database import Database
+from lanternfish.library.described_files import FileFinder, merged
 from lanternfish.library.descriptions import as_description
 from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.lineage import links_allowed_elsewhere
@@ -137,11 +141,29 @@ def interpret_publication(
             path, typed = listed_as(spelling), as_description(earlier)
             is_unfit = typed.cover and fault_of_cover(path, typed.cover)  # It would fail every later request.
             descriptions[path] = replace(typed, cover=None) if is_unfit else typed
-    imported = {} if request.csv is None else read_descriptions_from_csv(request.csv, paths, fault_of_cover)
+    find_file, of_files = FileFinder(), defaultdict[str, list[Mapping[str, DublinCore]]](list)
+    for spelling, packed in (
+        *(unsigned.described_files.items() if unsigned else ()),
+        *request.described_files.items(),
+    ):
+        if _root_of(spelling) in by_root:
+            of_files[listed_as(spelling)].append(decode_part(packed))
+    imported = (
+        {}
+        if request.csv is None
+        else read_descriptions_from_csv(request.csv, paths, fault_of_cover, find_file)
+    )
+    for path, row in imported.items():
+        of_files[path] += [row.files] * bool(row.files)
     for path, stated in (
         *((path, row.description) for path, row in imported.items()),
         *request.descriptions.items(),
     ):
+        root = _root_of(path)
+        if root not in by_root and (outer := next((one for one in root.parents if one in by_root), None)):
+            about = _describe_file(find_file, by_root[outer], root.relative_to(outer), as_description(stated))
+            of_files[by_root[outer]].append(about)
+            continue
         typed = as_description(stated).with_defaults_from(
             descriptions.get(listed_as(path), CollectionDescription())
         )
@@ -168,6 +190,11 @@ def interpret_publication(
         title=request.title or (unsigned.title if unsigned else None),
         publisher=unsigned.publisher if unsigned and request.publisher is None else request.publisher,
         descriptions={path: one for path, one in descriptions.items() if path not in emptied},
+        described_files={
+            path: encode_part(merged(*layers))
+            for path, layers in of_files.items()
+            if layers and path not in emptied
+        },
         choices={
             path: RequestWithExclusionRules().with_rules(rules[path])
             for path in paths
@@ -194,6 +221,17 @@ def interpret_publication(
         without=[],
         csv=None,
     )
+
+
+def _describe_file(
+    find_file: FileFinder, collection: str, name: Path, stated: CollectionDescription
+) -> dict[str, DublinCore]:
+    try:
+        if objection := stated.validation_error() or (stated.cover is not None and "a file has no cover"):
+            raise ValueError(objection)
+        return {find_file(collection, name.as_posix()): DublinCore(**stated.specified_elements())}
+    except ValueError as fault:
+        raise Refused(f"In the description of {shown(os.path.join(collection, name))}, {fault}.") from None
 
 
 def _is_empty(choices: LibrarySnapshot, root: str, asked: FileSelectionRules) -> bool:

@@ -311,6 +311,9 @@ class PublishedCollection(StoredRecord, frozen=True):
     # The `id` of its entry. The `key` would not do, since a guess at the path could be checked against it.
     cited_id: str = ""
     moved_from: str | None = None  # Its path in this edition, if it has moved since.
+    # The documents with all its files' descriptions, and with those that the edition gives out.
+    typed_files: str | None = None
+    described_files: str | None = None
 
     @property
     def key(self) -> str:
@@ -388,6 +391,10 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     former_links: dict[str, str | None] = {}
     dropped_names: dict[str, str] = {}  # For those whose entry has gone, a hash of its lasting name.
     successors_names: dict[str, str] = {}  # The folder's name of each link that has replaced one of them.
+    # The link of the edition's companion of descriptions, its parts' documents, and whether those have come.
+    descriptions: str | None = None
+    description_parts: tuple[str, ...] = ()
+    lacks_descriptions: bool = False
 
 
 class FixityCheckSchedule(StoredRecord, frozen=True):

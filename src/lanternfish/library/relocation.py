@@ -190,6 +190,7 @@ def _with_paths(request: PublishCatalogueRequest, paths: Mapping[str, str]) -> P
         paths=[paths.get(path, path) for path in request.paths],
         left_out=[paths.get(path, path) for path in request.left_out],
         descriptions=keyed(request.descriptions),
+        described_files=keyed(request.described_files),
         choices=keyed(request.choices),
         lasting_names=keyed(request.lasting_names),
         lasting_ids=keyed(request.lasting_ids),

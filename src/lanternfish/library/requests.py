@@ -153,8 +153,10 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     paths: list[str] = []
     title: str | None = None
     publisher: str | None = None
-    # Metadata by path. A plain string sets only the Dublin Core element `description`.
+    # Metadata by the path of a collection, or of a file in one. A string sets only the element `description`.
     descriptions: dict[str, str | CollectionDescription] = {}
+    # What `descriptions` and `csv` have said of each collection's files, packed like a companion's part.
+    described_files: dict[str, bytes] = {}
     choices: dict[
         str, RequestWithExclusionRules
     ] = {}  # Exclusion rules that apply to individual paths, by path.

@@ -1,4 +1,4 @@
-"""Reads and writes descriptions as a CSV file that has one row for each collection."""
+"""Reads and writes descriptions as a CSV file that has a row for each collection, and for any file."""
 
 import csv
 import io
@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, dublin_core_element_for_label
+from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, DublinCore, dublin_core_element_for_label
+from lanternfish.archive.file_descriptions import decode_part
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.library.cells import protected, unprotected
 from lanternfish.library.database import Database
@@ -24,7 +25,8 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 from lanternfish.system.text import decode_text
 
-FOLDER, COVER = "folder", "cover"
+FOLDER, FILE, COVER = "folder", "file", "cover"
+FILE_LABELS = (FILE, "filename", "file name", "file_name")
 # Has a checksum of each exported cell that came from the collection's own files. An import ignores such a
 # cell until it is edited, so that the field goes on following those files.
 FROM_FILES = "from_files"
@@ -42,6 +44,7 @@ class Row(NamedTuple):
     line: int
     description: CollectionDescription
     lasting_name: str | None  # Of the collection for which the row was exported.
+    files: dict[str, DublinCore]  # What other rows say about its files.
 
 
 def decode_spreadsheet(content: bytes, name: str) -> str:
@@ -55,7 +58,10 @@ def decode_spreadsheet(content: bytes, name: str) -> str:
 
 
 def read_descriptions_from_csv(
-    text: str, paths: Sequence[str], cover_fault: Callable[[str, str], str | None] = lambda *_: None
+    text: str,
+    paths: Sequence[str],
+    cover_fault: Callable[[str, str], str | None] = lambda *_: None,
+    find_file: Callable[[str, str], str] = lambda path, name: name,
 ) -> dict[str, Row]:
     """Parses a CSV file into rows by path, ignoring empty cells.
 
@@ -70,10 +76,11 @@ def read_descriptions_from_csv(
     by_name = _names_of(paths)
     columns: list[str] = []
     descriptions: dict[str, Row] = {}
+    files: dict[str, dict[str, DublinCore]] = {}
     faults, line = [], start + 1
     try:
         for row in rows:
-            if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):  # A program has garbled it.
+            if "\N{REPLACEMENT CHARACTER}" in "".join(row):  # A program has garbled it.
                 faults.append(f"Line {line}: the text is not in UTF-8, so save the file as 'CSV UTF-8'")
                 if not columns:
                     break
@@ -81,10 +88,20 @@ def read_descriptions_from_csv(
                 columns = _columns(row)
             elif any(map(str.strip, row)):
                 try:
-                    path, description, exported_as = _row(columns, row, by_name)
-                    if unfit := description.cover and cover_fault(path, description.cover):
+                    path, file, description, exported_as = _row(columns, row, by_name)
+                    of_files = files.setdefault(path, {})
+                    if file:
+                        if description.cover:
+                            raise ValueError("a file has no cover, so clear that cell")
+                        if (name := find_file(path, file)) in of_files:
+                            raise ValueError(f"{shown(name)} has an earlier row, so keep only one")
+                        of_files[name] = description
+                    elif unfit := description.cover and cover_fault(path, description.cover):
                         raise ValueError(unfit)
-                    if descriptions.setdefault(path, Row(line, description, exported_as)).line != line:
+                    elif (
+                        descriptions.setdefault(path, Row(line, description, exported_as, of_files)).line
+                        != line
+                    ):
                         raise ValueError(f"{shown(PurePath(path).name)} has an earlier row, so keep only one")
                 except ValueError as fault:
                     faults.append(f"Line {line}: {fault}")
@@ -94,12 +111,12 @@ def read_descriptions_from_csv(
         faults.append(f"Line {line}: the row cannot be read ({error}), so check its quotation marks")
     except ValueError as fault:
         faults.append(f"Line {line}: {fault}")
-    if faults or not descriptions:
+    if faults or not files:
         raise Refused(
             f"{join_truncated(faults, MAX_ERRORS_SHOWN, '. ') or 'The file has no rows'}. Nothing was"
             " imported."
         )
-    return descriptions
+    return {path: Row(0, CollectionDescription(), None, files[path]) for path in files} | descriptions
 
 
 def export_descriptions(database: Database, usage: UsageTotals) -> str:
@@ -110,7 +127,8 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
         raise Refused("This home has published no catalogue, so there is nothing to export.")
     items, key = {item.link: item for item in catalogue.collections}, CatalogueUri.parse(edition.link).key
     by_name = _names_of([listing.path for listing in edition.listings])
-    text, columns = io.StringIO(), (FOLDER, *DUBLIN_CORE_ELEMENTS, COVER, *REPORT_COLUMNS)
+    naming = (FOLDER, FILE) if catalogue.descriptions else (FOLDER,)
+    text, columns = io.StringIO(), (*naming, *DUBLIN_CORE_ELEMENTS, COVER, *REPORT_COLUMNS)
     csv.writer(text).writerow(columns)
     # Outside quotation marks, LibreOffice would also split a cell at a semicolon.
     rows = csv.DictWriter(text, columns, quoting=csv.QUOTE_NONNUMERIC)
@@ -139,36 +157,43 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
                 **usage.describe(choices, listing),
             }
         )
+        part = database.load_document(item.described.part) if item.described else None
+        for file, about in decode_part(part).items() if part else ():
+            cells = {FOLDER: texts[FOLDER], FILE: file, **about.specified_elements()}
+            cells["subject"] = "; ".join(about.subject or ())
+            rows.writerow({column: protected(cell or "") for column, cell in cells.items()})
     return "\N{BYTE ORDER MARK}" + text.getvalue()  # Without the mark, Excel assumes a code page.
 
 
 def _columns(row: list[str]) -> list[str]:
     columns = [dublin_core_element_for_label(label) or label.strip().lower() for label in row]
+    columns = [FILE if column in FILE_LABELS else column for column in columns]
     if unknown := [
         column
         for column in columns
-        if column not in (FOLDER, COVER, "", *DUBLIN_CORE_ELEMENTS, *REPORT_COLUMNS)
+        if column not in (FOLDER, FILE, COVER, "", *DUBLIN_CORE_ELEMENTS, *REPORT_COLUMNS)
     ]:
-        known = ", ".join((FOLDER, *DUBLIN_CORE_ELEMENTS, COVER))
+        known = ", ".join((FOLDER, FILE, *DUBLIN_CORE_ELEMENTS, COVER))
         raise ValueError(f"'{shown(unknown[0][:40])}' is not a known column. The columns are {known}")
-    if columns.count(FOLDER) != 1 or columns.count(COVER) > 1:
-        raise ValueError(f"one column must be headed '{FOLDER}', and at most one '{COVER}'")
+    if columns.count(FOLDER) != 1 or columns.count(COVER) > 1 or columns.count(FILE) > 1:
+        raise ValueError(f"one column must be headed '{FOLDER}', and at most one '{COVER}' and one '{FILE}'")
     return columns
 
 
 def _row(
     columns: list[str], row: list[str], by_name: dict[str, list[str]]
-) -> tuple[str, CollectionDescription, str | None]:
+) -> tuple[str, str | None, CollectionDescription, str | None]:
+    """Returns a row's collection, any file, its description, and the name in its lasting link."""
     if len(row) != len(columns):
         raise ValueError(f"the row has {len(row)} cells, and the heading has {len(columns)}")
     if not {*REPORT_COLUMNS}.isdisjoint(columns):
-        row = [*map(unprotected, row)]
-    cells = list(zip(columns, map(str.strip, row), strict=True))
-    if any(cell and not column for column, cell in cells):
+        row = [cell and unprotected(cell) for cell in row]
+    cells = [(column, cell) for column, cell in zip(columns, map(str.strip, row), strict=True) if cell]
+    if any(not column for column, _ in cells):
         raise ValueError("the row has text in a column without a heading")
-    unedited = dict(cells).get(FROM_FILES, "").split()
-    cells = [(column, cell) for column, cell in cells if _checksum(column, cell) not in unedited]
-    folder, cover = dict(cells)[FOLDER], dict(cells).get(COVER)
+    if unedited := dict(cells).get(FROM_FILES, "").split():
+        cells = [(column, cell) for column, cell in cells if _checksum(column, cell) not in unedited]
+    folder, cover = dict(cells).get(FOLDER, ""), dict(cells).get(COVER)
     # A folder's name may really end in a space.
     if (
         len(found := by_name.get(_spelling(row[columns.index(FOLDER)])) or by_name.get(_spelling(folder), []))
@@ -187,7 +212,12 @@ def _row(
         cited = Citation.find(link).collection if (link := dict(cells).get("lasting_link")) else None
     except ValueError:
         raise ValueError("the lasting_link is not valid, so export again or clear that cell") from None
-    return found[0], description, cited.name if isinstance(cited, ListedCollection) else None
+    return (
+        found[0],
+        dict(cells).get(FILE),
+        description,
+        cited.name if isinstance(cited, ListedCollection) else None,
+    )
 
 
 def _checksum(column: str, cell: str) -> str:

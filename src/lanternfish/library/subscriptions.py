@@ -11,7 +11,7 @@ prove nothing, because anybody can give a folder any name.
 import contextlib
 import hashlib
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 from weakref import WeakValueDictionary
@@ -19,7 +19,15 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, EditionChanges, lists_link
+from lanternfish.archive.catalogue import (
+    Catalogue,
+    CatalogueEntry,
+    EditionChanges,
+    entry_with_link,
+    lists_link,
+)
+from lanternfish.archive.dublin_core import DublinCore
+from lanternfish.archive.file_descriptions import PartReader
 from lanternfish.archive.news import gathered_news, withdrawn_names
 from lanternfish.archive.pointer import (
     CatalogueUri,
@@ -72,6 +80,7 @@ class Subscription:
     news: EditionChanges | None = None
     withdrawn_names: tuple[str, ...] = ()
     waived_version: int = 0
+    lacks_descriptions: bool = False
 
     @property
     def has_newest_edition(self) -> bool:
@@ -117,6 +126,7 @@ class SubscriptionTable:
                 news,
                 followed.withdrawn_names,
                 followed.waived_version,
+                followed.lacks_descriptions,
             )
         return Subscription(uri, newest, None, None)
 
@@ -187,7 +197,10 @@ class SubscriptionTable:
         pointer: SignedEditionPointer,
         catalogue: Catalogue | None,
         purpose: FetchPurpose = "subscribe",
+        *,
+        is_own: bool = False,
     ) -> None:
+        """An edition that `is_own` has just been signed here, so its descriptions are in the database."""
         uri = CatalogueUri(pointer.key)
         followed = draft.catalogues.get(str(uri), SubscriptionRecord(is_only_cited=True))
         if purpose == "subscribe":
@@ -210,8 +223,40 @@ class SubscriptionTable:
                     is_news_seen=False,
                     withdrawn_names=withdrawn_names(held or catalogue, catalogue),
                 )
-            followed = replace(followed, version=pointer.version, document=document, awaited=False)
+            parts = catalogue.description_parts() if catalogue.descriptions else ()
+            is_lacking = followed.lacks_descriptions or not {*parts} <= {*followed.description_parts}
+            followed = replace(
+                followed,
+                version=pointer.version,
+                document=document,
+                awaited=False,
+                descriptions=catalogue.descriptions or None,
+                description_parts=parts,
+                lacks_descriptions=bool(parts) and is_lacking and not is_own,
+            )
         draft.catalogues[str(uri)] = followed
+
+    def store_descriptions(self, catalogue: str, companion: str, parts: Iterable[bytes]) -> None:
+        """Stores the parts that were lacking, unless another edition has arrived meanwhile."""
+        with self._database.transaction() as draft:
+            if (followed := draft.catalogues.get(catalogue)) and followed.descriptions == companion:
+                for part in parts:
+                    self._database.add_document(part)
+                draft.catalogues[catalogue] = replace(followed, lacks_descriptions=False)
+
+    def describe_files(self, link: str, catalogues: Collection[str] | None = None) -> dict[str, DublinCore]:
+        """Returns what the first of these catalogues that describes a collection's files says of them."""
+        for catalogue, followed in self._database.read_snapshot().catalogues.items():
+            if (
+                followed.document
+                and followed.descriptions
+                and (catalogues is None or catalogue in catalogues)
+            ):
+                entry = entry_with_link(self._database.load_document(followed.document) or b"", link)
+                if entry and entry.link == link and entry.described:
+                    lines = PartReader().read(self._database.load_document(entry.described.part) or b"")
+                    return {one.file: one.truncated_to_limits() for one in lines}
+        return {}
 
     def find_newer_editions(self, links: Iterable[str]) -> dict[str, NewerEdition]:
         """Returns the current edition of each of these links that has been replaced.

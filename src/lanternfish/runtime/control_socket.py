@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 # A function that takes an API method's name and parameters, and returns the result or raises Refused.
 RequestHandler = Callable[[str, dict[str, Any]], Any]
 
-MAX_REQUEST_BYTES = 16 << 20  # Large enough for a request that selects among 100,000 files.
+MAX_REQUEST_BYTES = 64 << 20  # Large enough for a spreadsheet that describes 100,000 files.
 MAX_FIXED_CIRCUITS = 64  # The largest fixed number of circuits that a user may request for one download.
 MAX_CONTROL_CONNECTIONS = 64  # Further connections to the control socket wait in its listen backlog.
 # Event streams have this many connection slots of their own. Further streams are closed the first time that

@@ -8,9 +8,10 @@ seeded. While it may have missed such a removal, the mirror is dark: it serves n
 import contextlib
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import MirrorFolder
@@ -96,6 +97,8 @@ class CatalogueMirror:
         shared_among: SharedCopyFinder | None = None,
         note_copy: Callable[[Path], None] = lambda staging: None,
         note_origin: Callable[[str], None] = lambda link: None,
+        pass_on_descriptions: Callable[[Catalogue, Callable[[], bool]], Coroutine[Any, Any, None]]
+        | None = None,
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
@@ -109,6 +112,7 @@ class CatalogueMirror:
         self._make_room = make_room
         self._note_copy = note_copy
         self._note_origin = note_origin
+        self._pass_on_descriptions = pass_on_descriptions
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
@@ -237,7 +241,12 @@ class CatalogueMirror:
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
-                await self._follow(*edition)
+                with TaskGroup(self._host) as companions:
+                    if self._pass_on_descriptions and edition[1].descriptions:
+                        companions.spawn(
+                            "descriptions", self._pass_on_descriptions(edition[1], self._permit.may_serve)
+                        )
+                    await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
 
     @property

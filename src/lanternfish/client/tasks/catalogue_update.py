@@ -13,6 +13,7 @@ from lanternfish.archive.pointer import (
 )
 from lanternfish.client.events import NodeNotice, OutdatedEditionOffered
 from lanternfish.client.task import OneShotTask
+from lanternfish.client.tasks.companions import fetch_descriptions
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, EDITION_PATIENCE_S, CatalogueSubscriber
 from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library.own_links import holds_own_edition
@@ -119,5 +120,12 @@ async def update_catalogues(
             one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
         elif (answer := answers[subscriber]) and not answer.is_complete:
             one_shot.emit_event(OutdatedEditionOffered(str(subscriber.uri), INCOMPLETE_ANSWER_MESSAGE))
+    # Whoever opens a link is waiting for that, and not for a search.
+    for current in (one.uri for one in subscribers if purpose != "cite" and not one.is_behind):
+        if why := await fetch_descriptions(one_shot.client, str(current)):
+            message = f"The descriptions of single files in {current.fingerprint} have not arrived: {why}."
+            one_shot.emit_event(
+                NodeNotice({"event": "warning", "message": f"{message} Update it again later."})
+            )
     if failures:
         raise Refused(f"Not brought up to date. {'; '.join(failures)}. Try again later.")

@@ -24,6 +24,7 @@ from lanternfish.client.tasks.catalogue_mirror import (
     CatalogueMirror,
     job_queue_of,
 )
+from lanternfish.client.tasks.companions import mirror_descriptions
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import requests
@@ -132,6 +133,9 @@ class MirrorTask(TransferTask):
                 shared_among=self._shared_among,
                 note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
                 note_origin=partial(note_origin, client.library.database, str(self._uri)),
+                pass_on_descriptions=partial(
+                    mirror_descriptions, client, str(self._uri), self._may_quote, public=request.public
+                ),
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
@@ -323,13 +327,18 @@ class MirrorTask(TransferTask):
         folder = mirrored_copy_folder(manifest.uri, self._real_folder)
         return (str(join_manifest_path(folder, manifest.name)),)
 
-    def _is_private(self, link: str) -> bool:
+    def _as_copy(self, link: str) -> CopiedCollection:
         manifest = self._manifests.get(link)
-        copy = CopiedCollection(link, manifest, self.places_of(manifest) if manifest else ())
-        is_private = bool(self.client.gate.why_withheld(copy))
+        return CopiedCollection(link, manifest, self.places_of(manifest) if manifest else ())
+
+    def _may_quote(self, link: str) -> bool:
+        return self.client.gate.may_quote(self._as_copy(link))
+
+    def _is_private(self, link: str) -> bool:
+        is_private = bool(self.client.gate.why_withheld(copy := self._as_copy(link)))
         self._refused.pop(link, None)
-        if is_private and manifest:
-            self._refused[link] = manifest
+        if is_private and copy.manifest:
+            self._refused[link] = copy.manifest
         return is_private
 
     def _has_private_file(self, manifest: Manifest) -> bool:

@@ -1,10 +1,13 @@
 """Signs a new edition of the user's catalogue on request, and announces the most recently signed edition."""
 
 import contextlib
+from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
 from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.companions import PartsSource
+from lanternfish.archive.file_descriptions import open_descriptions
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.client.anthologies import anthology_of
 from lanternfish.client.events import EditionPublished, Event, WaitingEvent
@@ -233,8 +236,13 @@ class PublishTask(SeedingTask):
         anthology = None
         if topic := uri.seeders_topic(len(edition.listed())):
             anthology = await host.await_blocking_job("library", partial(anthology_of, topic, catalogue))
+        descriptions = None
+        if catalogue.descriptions:
+            describing = partial(open_descriptions, catalogue, self.client.library.database.load_document)
+            descriptions = await host.await_blocking_job("library", describing)
         listing = Listing(is_edition=bool(topic))
         with (
+            self._serving_companion(descriptions),
             self.client.seeds.serving(anthology, public=self.request.public),
             vouching_for_seeds(self.client, edition),
             close_on_exit(
@@ -266,6 +274,16 @@ class PublishTask(SeedingTask):
                     return await self._wait_for_newer_pointer(own)
             finally:
                 self._announced = None
+
+    @contextlib.contextmanager
+    def _serving_companion(self, source: PartsSource | None) -> Iterator[None]:
+        if not source:
+            yield
+            return
+        seeding = self.client.user_node.start_seeding(source, self.host.now, public=self.request.public)
+        seeding.is_reported = False
+        with close_on_exit(self.host, seeding):
+            yield
 
     async def _wait_for_newer_pointer(self, own: SignedEditionPointer) -> SignedEditionPointer:
         """Goes on looking, since a mirror that has a newer edition may have been away at the start."""

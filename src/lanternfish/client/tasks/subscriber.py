@@ -487,7 +487,7 @@ class CatalogueSubscriber:
 
 def as_needed_by_mirror(whole: Catalogue) -> Catalogue:
     items = (
-        CatalogueEntry(one.name, one.link, one.files, one.bytes, earlier=one.earlier)
+        CatalogueEntry(one.name, one.link, one.files, one.bytes, earlier=one.earlier, described=one.described)
         for one in whole.collections
     )
-    return Catalogue(whole.title, whole.publisher, tuple(items))
+    return Catalogue(whole.title, whole.publisher, tuple(items), whole.descriptions)

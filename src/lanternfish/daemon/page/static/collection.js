@@ -20,7 +20,9 @@ export function useLook(link, catalogue) {
   // This is a long poll: the daemon delays its reply until the file list arrives, so repeat it immediately
   // until then.
   const { result: answer, error } = useQuery(link && "look", { link, catalogue }, { every: ({ name }) => (name === null ? 0 : POLL_MS) });
-  const { result: found } = useQuery(link && "search", { link, catalogue, limit: 1 }, { every: null });
+  const { result: found } = useQuery(link && "search", { link, catalogue, limit: 1 }, {
+    every: ({ collections }) => (collections[0]?.described?.awaited ? POLL_MS : null),
+  });
   return { looked: answer?.link === link ? answer : null, listed: found?.collections[0], error };
 }
 
@@ -64,10 +66,15 @@ export function CollectionPage({ here, node }) {
     ${transfer && html`<${Connections} transfer=${transfer} />`}`;
 }
 
+function factOf(about, name) {
+  const value = about[name];
+  return [t(`about.${name}`), value && (name === "language" ? languageName(value) : name === "subject" ? value.join("; ") : value)];
+}
+
 export function Description({ title, listed, children }) {
   const about = listed?.about ?? {};
   const shelf = (changes) => () => open({ page: "library", catalogue: listed.catalogue_link, ...changes });
-  const fact = (name) => [t(`about.${name}`), name === "language" && about[name] ? languageName(about[name]) : about[name]];
+  const fact = (name) => factOf(about, name);
   return html`
     <div class="description ${listed?.cover ? "covered" : ""}">
       ${listed?.cover && html`<${Cover} title=${title} cover=${listed.cover} />`}
@@ -137,11 +144,15 @@ function useDownload(link, name, transfer, node) {
 
 // Without `download`, as at a gateway, the browser saves files itself.
 export function Contents({ looked: { link, content, file_count, yours }, listed, here, transfer, waiting, download }) {
+  // The list is fetched again when the files' descriptions arrive or change, and meanwhile stays as it was.
+  const described = listed?.described && !listed.described.awaited ? listed.described.id : null;
   const [whole, setWhole] = useRetainedState("tree", link, null);
+  const isOutdated = !whole || (listed && whole.described !== described);
+  const described_by = described && listed.catalogue_link;
   const [typed, setFilter] = useRetainedState("filter", link, null);
   const [selection, setSelection] = useRetainedState("selection", link, null);
-  const { result: listing, error } = useQuery(!whole && "files", { id: link, limit: file_count }, { every: null });
-  if (listing && !whole) setWhole(buildTree(listing.files));
+  const { result: listing, error, isStale } = useQuery(isOutdated && "files", { id: link, limit: file_count, described_by }, { every: null });
+  if (listing && isOutdated && !isStale && !error) setWhole({ ...buildTree(listing.files), described });
   const file = useMemo(() => whole?.files.find((one) => one.path === here.file), [whole, here.file]);
   // A link may name a folder, or a file that this edition lacks. That name is then searched for.
   const filter = typed ?? (whole && !file && here.file ? here.file : "");
@@ -160,7 +171,8 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
         <${Viewer} link=${link} file=${file} files=${root.files} address=${address} waiting=${waiting} isDescribed=${Boolean(listed)}
-          onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
+          onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}
+          caption=${file.about && html`<${Caption} key=${file.index} link=${link} file=${file} described_by=${described_by} />`}>
           <${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} isOver=${Boolean(transfer?.saved)} download=${download} />`}
           ${!download && html`<a class="button" href=${address(file)} download=${nameOf(file)}>${t("gateway.save")}</a>`}
@@ -182,10 +194,22 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
               ${t("files.download", { extent: filesAndSize(chosen.length, chosenBytes) })}
             </button>
           </div>`}
+        ${listed?.described?.awaited && html`<small>${t("files.undescribed")}</small>`}
         ${root.files.length === 0 && html`<p role="status">${t("files.nothing")}</p>`}
         <${Tree} link=${link} root=${root} address=${address} current=${file} selection=${selection} onSelect=${setSelection}
           isDownloading=${transfer?.kind === "get"} onOpen=${(one) => (one === file ? revealViewer() : go({ ...here, file: one.path }))} />
       </section>
+    </div>`;
+}
+
+// What the catalogue says of one file. The list of files has all but its long description.
+function Caption({ link, file, described_by }) {
+  const about = useQuery(described_by && "files", { id: link, indices: [file.index], described_by }, { every: null }).result?.files[0].about ?? file.about;
+  const facts = [...MAIN_FIELDS, "subject", ...OTHER_FIELDS].map((name) => factOf(about, name));
+  return html`
+    <div id="caption" class="stack tight">
+      ${about.description && html`<p class="prose" dir="auto">${about.description}</p>`}
+      <${DefinitionList} facts=${[...facts, [t("about.file"), file.path]]} />
     </div>`;
 }
 

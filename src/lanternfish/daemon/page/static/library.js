@@ -6,8 +6,8 @@ import { IS_GATEWAY } from "./connection.js";
 import { follow, isLink, LinkForm } from "./links.js";
 import { go, open, updateRoute } from "./navigation.js";
 import { html, useEffect, useState } from "./vendor/preact.js";
-import { Busy, Check, Collapsible, CopyButton, Cover, DefinitionList, Dialog, Field, Icon, Notice } from "./widgets.js";
-import { date, filesAndSize, foldCase, joinWithDots, languageName, seeders, sentence, t } from "./words.js";
+import { Busy, Check, Collapsible, CopyButton, Cover, DefinitionList, Dialog, Field, FileName, Icon, Notice } from "./widgets.js";
+import { date, filesAndSize, joinWithDots, languageName, seeders, sentence, t } from "./words.js";
 
 const ROWS_PER_PAGE = 24;
 const MAX_SEARCH_RESULTS = 1000; // The most search results that the daemon returns for one request.
@@ -152,17 +152,16 @@ function CollectionSearch({ here: { words = "", filters = {}, news = false, scar
           <${Check} label=${t("library.scarce")} checked=${scarce} onChange=${() => narrow({ scarce: !scarce })} />`}
       </div>
       <ul id="results" class="shelf">
-        ${found.collections.map((one) => html`<${Card} collection=${one} words=${words} withSource=${!within} withSeeders=${scarce} />`)}
+        ${found.collections.map((one) => html`<${Card} collection=${one} withSource=${!within} withSeeders=${scarce} />`)}
       </ul>
       ${shown < Math.min(found.matches, MAX_SEARCH_RESULTS) && html`
         <button class="centred" onClick=${() => updateRoute({ shown: Math.min(shown + ROWS_PER_PAGE, MAX_SEARCH_RESULTS) })}>${t("common.more")}</button>`}`}`;
 }
 
-function Card({ collection, words, withSource, withSeeders }) {
+function Card({ collection, withSource, withSeeders }) {
   const { link, title, cover, about, description, files, bytes, news, names } = collection;
   const there = { page: "collection", link, catalogue: collection.catalogue_link };
-  const sought = foldCase(words).match(/[\p{L}\p{N}]+/gu) ?? [];
-  const named = names.filter(({ path }) => sought.some((word) => foldCase(path).includes(word)));
+  const named = collection.matching_files ? names : [];
   return html`
     <li class="card">
       <${Cover} title=${title} cover=${cover} />
@@ -172,13 +171,14 @@ function Card({ collection, words, withSource, withSeeders }) {
         <p class="blurb" dir="auto">${description}</p>
         ${named.length > 0 && html`
           <ul class="names">
-            ${named.map(({ path, media }) => html`
+            ${named.map(({ path, media, about }) => html`
               <li>
-                <button class="row" aria-label=${t(`verb.${media ?? "file"}`, { name: path })} onClick=${() => open({ ...there, file: path })}>
-                  <${Icon} name=${media ?? "file"} /><bdi>${path}</bdi>
+                <button class="row" aria-label=${t(`verb.${media ?? "file"}`, { name: about?.title ?? path })} onClick=${() => open({ ...there, file: path })}>
+                  <${Icon} name=${media ?? "file"} /><${FileName} name=${path} about=${about} />
                 </button>
               </li>`)}
-          </ul>`}
+          </ul>
+          ${collection.matching_files > named.length && html`<small>${t("library.moreFiles", { count: collection.matching_files - named.length })}</small>`}`}
       </div>
       <div class="actions">
         <small>${joinWithDots(filesAndSize(files, bytes), withSource && collection.catalogue)}</small>

@@ -11,7 +11,7 @@ import { Busy, Check, Collapsible, CopyButton, DefinitionList, Dialog, Field, Fo
 import { decodeText, filesAndSize, foldCase, joinWithDots, size, t } from "./words.js";
 
 // A CSV file larger than this many bytes is refused, since it would not fit in an API request.
-const MAX_CSV_BYTES = 8_000_000;
+const MAX_CSV_BYTES = 32_000_000;
 const EXPORT_LIFETIME_MS = 60_000; // The browser has this long to begin saving an export.
 const ROWS_PER_PAGE = 20;
 const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
@@ -142,9 +142,9 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
   const busy = isActing || unchecked > 0;
   const chooser = useRef();
   function request(changes) {
-    const { descriptions = {}, choices = {}, lasting_names = {}, ...rest } = { keep: hasEdition, ...draft, ...changes };
+    const { descriptions = {}, described_files = {}, choices = {}, lasting_names = {}, ...rest } = { keep: hasEdition, ...draft, ...changes };
     const listed = (table) => Object.fromEntries(Object.entries(table).filter(([path]) => !rest.without?.includes(path)));
-    return { ...rest, descriptions: listed(descriptions), choices: listed(choices), lasting_names: listed(lasting_names) };
+    return { ...rest, descriptions: listed(descriptions), described_files: listed(described_files), choices: listed(choices), lasting_names: listed(lasting_names) };
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
   const [moves, setMoves] = useState(0);
@@ -184,7 +184,8 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
     const csv = decodeText(new Uint8Array(bytes));
     if (csv === null || csv.includes("\0")) throw new Error(t("publish.csvNotUtf8", { name: file.name }));
     const imported = await call("preview_edition", request({ descriptions: {}, csv }));
-    setDraft((latest) => ({ ...latest, descriptions: withImported(latest.descriptions, imported) }));
+    const ofFiles = Object.fromEntries(imported.collections.filter((one) => one.imported_files).map((one) => [one.path, one.imported_files]));
+    setDraft((latest) => ({ ...latest, descriptions: withImported(latest.descriptions, imported), described_files: { ...latest.described_files, ...ofFiles } }));
   }
   // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.
   const saveRules = (path, rules) => change(setting("choices", path, rules), null, store(path, rules));
@@ -206,9 +207,9 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
     // The preview also removes a collection that has nothing left since its takedown.
     const isEmptied = ({ path, status }) => status === "removed" && publication?.takedown?.collections.includes(path);
     const without = [...(draft.without ?? []), ...collections.filter(isEmptied).map(({ path }) => path)];
-    const { descriptions, choices, lasting_names } = request({ without });
+    const { descriptions, described_files, choices, lasting_names } = request({ without });
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: without, descriptions, choices, lasting_names, confirm,
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: without, descriptions, described_files, choices, lasting_names, confirm,
       kept_from: preview.kept_from, unattended: false });
     update(() => ({ draft: {}, heading: {}, sent: { draft, heading, follows: preview.kept_from[0], answered: publication?.question?.code } }));
     scrollTo(0, 0);
@@ -248,7 +249,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
-          one.moved_from && t("publish.moved", { path: one.moved_from }), ...changes, fields && t("publish.described", { fields }),
+          one.described_files && t("publish.describedFiles", { count: one.described_files }), one.moved_from && t("publish.moved", { path: one.moved_from }), ...changes, fields && t("publish.described", { fields }),
           one.lasting_name && one.lasting_name !== name && t("publish.citedAs", { name: one.lasting_name }),
           used?.served_bytes && t("publish.served", { size: size(used.served_bytes), count: used.downloads }))}</small>
         ${former && html`

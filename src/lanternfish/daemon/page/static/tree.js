@@ -7,7 +7,7 @@ import { useQuery } from "./api.js";
 import { useRetainedState } from "./navigation.js";
 import { Thumbnail } from "./pictures.js";
 import { html, useLayoutEffect } from "./vendor/preact.js";
-import { Check, Icon, Notice } from "./widgets.js";
+import { Check, FileName, Icon, Notice } from "./widgets.js";
 import { compare, foldCase, size, t } from "./words.js";
 
 const MAX_ROWS = 250; // A folder with more rows than this is split into ranges.
@@ -54,7 +54,7 @@ function cutIntoRanges(nodes) {
 
 export function matching(files, filter) {
   const words = foldCase(filter).split(/\s+/);
-  return files.filter((file) => words.every((word) => (file.foldedPath ??= foldCase(file.path)).includes(word)));
+  return files.filter((file) => words.every((word) => (file.folded ??= foldCase([file.path, ...Object.values(file.about ?? {})].join(" "))).includes(word)));
 }
 
 // Renders the tree. `selection` is a set of file indexes while the user is selecting files, and null
@@ -102,12 +102,12 @@ export function Tree({ link, root, address, current, onOpen, selection, onSelect
       <li key=${node.key} class=${isTile ? "tile" : null}>
         <div>
           ${box}
-          <button class="row" aria-current=${file === current} aria-label=${t(`verb.${file.media ?? "file"}`, { name: node.name })}
+          <button class="row" aria-current=${file === current} aria-label=${t(`verb.${file.media ?? "file"}`, { name: file.about?.title ?? node.name })}
             onClick=${() => onOpen(file)}>
             ${isTile
               ? html`<${Thumbnail} file=${file} address=${address(file)} isAllowed=${file.size <= thumbnailBytes} />`
               : html`<${Icon} name=${file.media ?? "file"} />`}
-            <bdi>${node.name}</bdi><small>${size(file.size)}</small>
+            <${FileName} name=${node.name} about=${file.about} /><small>${size(file.size)}</small>
           </button>
           ${saved.has(file.index) && html`<span class="saved" role="img" aria-label=${t("files.saved")} title=${t("files.saved")}>✓</span>`}
         </div>

@@ -30,7 +30,7 @@ export function revealViewer() {
 
 // The file viewer. Previous and Next move among `files`, and `address` returns the URL of a file's content.
 // `isDescribed` says that the collection's description has arrived, which pushes the viewer down.
-export function Viewer({ link, file, files, address, waiting, isDescribed, onTurn: onTurned, onClose, children }) {
+export function Viewer({ link, file, files, address, waiting, isDescribed, onTurn: onTurned, onClose, caption, children }) {
   const [attempt, setAttempt] = useState(0);
   const [step, setStep] = useState(1);
   const [zoomed, setZoomed] = useState(false);
@@ -41,9 +41,9 @@ export function Viewer({ link, file, files, address, waiting, isDescribed, onTur
   const turnedTo = useRef();
   const onTurn = (other) => onTurned((turnedTo.current = other));
   useLayoutEffect(() => {
-    if (turnedTo.current !== file) revealViewer();
+    if (turnedTo.current?.index !== file.index) revealViewer();
     turnedTo.current = null;
-  }, [file, isDescribed]);
+  }, [file.index, isDescribed]);
   const Stage = isScan(file) ? Scan : (VIEWERS_BY_MEDIA[file.media] ?? Unknown);
   function close() {
     if (Stage === Recording) stopPlaying();
@@ -62,7 +62,7 @@ export function Viewer({ link, file, files, address, waiting, isDescribed, onTur
   return html`
     <section ref=${ref} id="viewer" class="panel stack" tabindex="-1" aria-label=${file.path} onKeyDown=${onKeyDown}>
       <div class="actions">
-        <h2 class="grow" dir="auto">${nameOf(file)}</h2>
+        <h2 class="grow" dir="auto">${file.about?.title ?? nameOf(file)}</h2>
         <button key="close" onClick=${close}>${t("common.close")}</button>
       </div>
       <div class="actions">
@@ -81,6 +81,7 @@ export function Viewer({ link, file, files, address, waiting, isDescribed, onTur
         <${Stage} key=${`${attempt} ${Stage === Photo || file.index}`} file=${file} ahead=${alike[at + step]} zoomed=${zoomed}
           link=${link} files=${files} address=${address} failure=${failure} waiting=${waiting} onTurn=${onTurn} onClose=${close} />
       </div>
+      ${caption}
     </section>`;
 }
 

@@ -3,7 +3,7 @@
 
 import { call, useAction } from "./api.js";
 import { html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
-import { compare, t } from "./words.js";
+import { compare, joinWithDots, t } from "./words.js";
 
 const COPIED_MS = 2000;
 const SHEET = "M6 3h8l5 5v13H6zM14 3v5h5";
@@ -27,6 +27,12 @@ export function Cover({ title, cover }) {
   const letters = [...title.slice(0, 100)];
   const hue = letters.reduce((sum, letter) => (sum * 31 + letter.codePointAt(0)) % 360, 0);
   return html`<div class="cover plain" style=${{ "--hue": `${hue}` }} data-initial=${letters[0]} aria-hidden="true"></div>`;
+}
+
+// A file's title, creator and date if it has been described, and in any case its name.
+export function FileName({ name, about }) {
+  const details = about && joinWithDots(about.title && name, about.creator, about.date);
+  return html`<bdi>${about?.title ?? name}${details && html`<small class="details">${details}</small>`}</bdi>`;
 }
 
 export const Field = ({ label, hint, as = "input", ...attributes }) => html`
