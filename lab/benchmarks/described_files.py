@@ -14,7 +14,7 @@ from random import Random
 from lab import Weather
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.api.searching import search_files
+from lanternfish.daemon.searching import search_files
 
 FILES_PER_COLLECTION = 5000
 
