@@ -49,7 +49,13 @@ class SimulatedDaemon:
     """
 
     def __init__(
-        self, world, folder: Path, *, keep_circuits_ready_s: float = 60, joined: bool = True
+        self,
+        world,
+        folder: Path,
+        *,
+        keep_circuits_ready_s: float = 60,
+        joined: bool = True,
+        down: float = 50 * MBIT,
     ) -> None:
         """With `joined`, the daemon uses the world's network, and otherwise the one saved in its home."""
         self.sim = world.sim
@@ -58,9 +64,7 @@ class SimulatedDaemon:
         # While this is true, commits to the library's database fail as they would on a full disk.
         self.full = False
         self.events: list[dict] = []  # Every event that the daemon has reported, across all its restarts.
-        self.machine = self.sim.machine(
-            f"{folder.name} {len(self.sim.machines)}", up=20 * MBIT, down=50 * MBIT
-        )
+        self.machine = self.sim.machine(f"{folder.name} {len(self.sim.machines)}", up=20 * MBIT, down=down)
         self._network = world.network if joined else None
         self._stand_by = keep_circuits_ready_s
         self._closers = []

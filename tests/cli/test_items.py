@@ -1,11 +1,17 @@
-"""Single items are described in the page, and found at a terminal, from Python and by keyboard."""
+"""Single items' descriptions and previews, in the page, at a gateway, at a terminal and from Python."""
+
+import io
+import os
 
 import pytest
+from PIL import Image
 from playwright.sync_api import expect
 
 from lanternfish.api import Lanternfish
-from tests.cli.browser import button, click, look, page, picture, visit  # noqa: F401
+from tests.cli.browser import button, click, look, page, picture, traffic, visit  # noqa: F401
 from tests.cli.conftest import salted
+from tests.cli.test_gateway import serve
+from tests.client.test_previews import scan
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -47,3 +53,31 @@ def test_a_described_file_is_found_through_every_interface(page, archivist, read
     look(page, "described-file")
     page.get_by_label("Find a file").fill("gull")
     expect(page.locator("#files bdi")).to_have_text(["A gullIMG_0043.png"])
+
+
+def test_a_map_is_previewed_and_its_original_waits_to_be_asked_for(page, archivist, reader, network_file):
+    sheets = {"north.tif": scan(os.urandom(8), (2000, 1500)), "south.tif": scan(os.urandom(8))}
+    _, url = serve(reader, archivist, {"maps": sheets})
+    for address in url, reader.ask("page")["url"]:
+        page.goto(address)
+        before = traffic(reader)
+        click(page, "maps")
+        page.get_by_label("Show thumbnails").check()
+        expect(page.locator("#files canvas")).to_have_count(2)
+        click(page, "View north.tif")
+        expect(page.locator("#stage img")).to_have_js_property("naturalWidth", 2000)
+        assert traffic(reader) - before < 3_000_000
+    look(page, "preview")
+    button(page, "Show the original (9 MB)").press("Enter")
+    expect(page.locator("#stage canvas")).to_be_visible()
+    click(page, "Next")
+    expect(button(page, "Show the original (1.1 MB)")).to_be_visible()
+
+    listed = reader.ask("catalogue", "browse")
+    assert reader.ask("files", listed["previews"]["companion"])["path"] == "thumbnail/south.tif.jpg"
+    thumbnails = set()
+    for person in reader, archivist:
+        with Lanternfish(home=person.home, network=network_file) as program:
+            thumbnails.add(program.preview(listed["link"], "north.tif"))
+            assert program.preview(listed["link"], "west.tif") is None
+    assert [Image.open(io.BytesIO(one)).format for one in thumbnails] == ["JPEG"]

@@ -21,7 +21,8 @@ from tests.store.rig import put
 SOURCE = Path(lanternfish.__file__).parent
 # Each module above the node that starts to seed, how often it does, and the module that asks the gate for it.
 WAYS_TO_PEERS = {
-    "client/seeds.py": (1, "client/seeds.py"),
+    "client/tasks/previews.py": (1, "client/tasks/mirror.py"),  # Only those of copies that it seeds.
+    "client/seeds.py": (2, "client/seeds.py"),
     "client/anthologies.py": (1, "client/seeds.py"),  # An anthology serves only its members' open seedings.
     "client/tasks/companions.py": (1, "client/tasks/mirror.py"),
     "client/tasks/publish.py": (2, "client/tasks/publish.py"),
@@ -58,6 +59,7 @@ def test_every_way_to_visitors_is_among_those_that_the_next_test_tries():
         "search",
         "look",
         "files",
+        "picture",
         "cite",
         "resolve",
     }
@@ -95,6 +97,7 @@ def test_a_closed_gate_lets_nothing_out(world, owner, reader, monkeypatch):
         room.require_address(link, 1),
         room.require_address(catalogue, 1),
         room.write_feed(catalogue),
+        room.answer("picture", {"link": link, "catalogue": catalogue, "index": 0, "kind": "large"}),
         room.answer("resolve", {"link": link}),
         room.answer("resolve", {"link": reader.run(room.answer("cite", named))}),
     ):

@@ -1,12 +1,17 @@
 """An archivist who describes single files, and takes some of them down."""
 
+import io
+
 from hypothesis import strategies as st
 from hypothesis.stateful import rule
+from PIL import Image
 
 from lanternfish.archive.file_descriptions import COMPANION_NAME, decode_part
+from lanternfish.archive.previews import PREVIEWS_FOLDER
 from tests.model.base import Scene, require
 
-FILES = [f"{box}/{name}" for box in ("box-1", "box-2") for name in ("tape.wav", "diary.txt", "names.csv")]
+FILES = [f"{box}/{name}" for box in ("box-1", "box-2") for name in ("tape.wav", "diary.txt", "face.bmp")]
+PICTURES = [name for name in FILES if name.endswith(".bmp")]
 
 files = st.sampled_from(FILES)
 
@@ -27,7 +32,7 @@ def titles_given_out(seedings):
 
 
 class Describing(Scene):
-    """A description is as private as its file, and lasts until its owner changes it."""
+    """A description or a preview is as private as its file. A description lasts until it is changed."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -35,6 +40,9 @@ class Describing(Scene):
         self.excluded: set[str] = set()
         for name in *FILES, "box-1/label", "box-2/label":
             self.files.write(self.disk / name, self.files.content(name))
+        for number, name in enumerate(PICTURES):
+            Image.new("L", (200, 200), 200 * number).save(picture := io.BytesIO(), "BMP")
+            self.files.write(self.disk / name, picture.getvalue())
         self._publish(paths=[str(self.disk / "box-1"), str(self.disk / "box-2")])
 
     @rule(file=files, by_spreadsheet=st.booleans())
@@ -66,6 +74,9 @@ class Describing(Scene):
     def check_nothing_is_leaked(self) -> None:
         leaked = {title for title in titles_given_out(self.seedings()) if title.split()[0] in self.excluded}
         require(not leaked, f"a file is leaked: by its description, {leaked}")
+        for part in given_out(self.seedings(), PREVIEWS_FOLDER):
+            name = PICTURES[Image.open(io.BytesIO(part)).getpixel((0, 0))[0] > 100]
+            require(name not in self.excluded, f"a file is leaked: by its preview, {name}")
 
     def _publish(self, **params) -> None:
         self.ask("publish", title="Harbour", public=True, **params)

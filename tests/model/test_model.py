@@ -40,6 +40,8 @@ def test_a_description_goes_with_its_file_and_the_others_return():
         call.kill(),
         call.publish_again(),
         call.clear("box-1/tape.wav"),
+        call.exclude("box-2/face.bmp"),
+        call.publish_again(),
     )
 
 

@@ -294,6 +294,16 @@ class Lanternfish:
         described = SubscriptionTable(self._database).describe_files(self._resolve(link).link)
         return {path: about.specified_elements() for path, about in described.items()}
 
+    def preview(self, link: str, path: str | None = None, *, large: bool = False) -> bytes | None:
+        """Returns a JPEG thumbnail of a picture, or a `large` preview, if a followed catalogue has one."""
+        from lanternfish.api.previews import read_preview
+
+        found = self._resolve(link)
+        path = "/".join(filter(None, [found.path, path]))
+        return read_preview(
+            self._client.library, self.open, found.link, path, "large" if large else "thumbnail"
+        )
+
     def _await_catalogues(self) -> None:
         def awaited() -> list[str]:
             return [link for link, one in database.read_snapshot().catalogues.items() if one.awaited]

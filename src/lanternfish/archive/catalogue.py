@@ -63,6 +63,13 @@ class DescribedFiles(msgspec.Struct, frozen=True):
     files: NonNegativeCount
 
 
+class Previews(msgspec.Struct, frozen=True):
+    """Names the companion that has small copies of a collection's pictures."""
+
+    companion: str  # Its link.
+    bytes: NonNegativeCount
+
+
 class CatalogueEntry(msgspec.Struct, frozen=True):
     """One collection's entry in a catalogue: its name, link, size and descriptive metadata."""
 
@@ -87,6 +94,7 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     # The day on which it was first listed, or last gained files. A time would show when its publisher works.
     added: date | msgspec.UnsetType = msgspec.UNSET
     described: DescribedFiles | msgspec.UnsetType = msgspec.UNSET
+    previews: Previews | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def links(self) -> tuple[str, ...]:
@@ -237,6 +245,8 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
                 ShareUri.parse(item.link)
                 for old in item.earlier or ():
                     ShareUri.parse(old.link)
+                if item.previews and str(ShareUri.parse(item.previews.companion)) != item.previews.companion:
+                    raise ValueError
         except (msgspec.DecodeError, ValueError, RecursionError):
             raise Malformed("the file is not a valid catalogue") from None
         title, publisher, items = whole.title, whole.publisher, [*whole.collections]

@@ -32,10 +32,10 @@ class PartsSource:
     """Serves parts, none of them empty, as a collection. Each piece is verified as it is read."""
 
     def __init__(self, name: str, parts: Mapping[str, Part], *, is_folder: bool = True) -> None:
-        self._parts = [parts[one] for one in sorted(parts)]
-        self._trees = [MerkleTree(one.piece_hashes) for one in self._parts]
-        files = zip(sorted(parts), self._parts, self._trees, strict=True)
-        listed = [ManifestFile((one,), part.size, tree.root) for one, part, tree in files]
+        paths = sorted(tuple(path.split("/")) for path in parts)
+        self._parts = [parts["/".join(path)] for path in paths]
+        files = zip(paths, self._parts, strict=True)
+        listed = [ManifestFile(path, part.size, MerkleTree(part.piece_hashes).root) for path, part in files]
         self.manifest = Manifest.build(name, listed, is_folder=is_folder)
 
     def pieces(self) -> set[int]:
@@ -44,11 +44,8 @@ class PartsSource:
     def read_piece(self, piece: int) -> bytes:
         spans = self.manifest.file_spans(piece)
         first, contents = spans[0], [self._parts[one.file].read(one.offset, one.size) for one in spans]
-        proof = (
-            self._trees[first.file].proof(first.offset // PIECE_SIZE)
-            if self.manifest.proof_size(piece)
-            else b""
-        )
+        tree = MerkleTree(self._parts[first.file].piece_hashes)
+        proof = tree.proof(first.offset // PIECE_SIZE) if self.manifest.proof_size(piece) else b""
         if (parcel := build_verified_parcel(self.manifest, piece, proof, contents)) is None:
             raise DamagedPiecesError([piece])
         return parcel

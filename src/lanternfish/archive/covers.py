@@ -3,7 +3,7 @@
 import contextlib
 import io
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import product
 from math import ceil
 from typing import TYPE_CHECKING
@@ -22,7 +22,7 @@ MAX_DECODED_PICTURE_BYTES = 768 << 20  # A picture that takes more memory to dec
 
 _TILE_PIXELS = 1024  # A picture is converted in squares of about this side, so that it is never copied whole.
 _ORIENTATION_TAG = 0x0112
-_FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "TIFF", "BMP")
+PICTURE_FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "TIFF", "BMP")
 # Image sizes in pixels, tried in order until the encoded cover is small enough.
 _SIDES = (MAX_COVER_SIDE_PIXELS, 400, 320, 240, 160, 96)
 _QUALITY = 70
@@ -35,6 +35,15 @@ def make_cover_thumbnail(picture: bytes, room: int) -> bytes | None:
     Raises ValueError if the input is not a readable picture, or is too large. Only the pixels are copied, so
     the cover has no metadata about where or by whom the photograph was taken.
     """
+    return encode_within(
+        read_pixels(picture, 2 * MAX_COVER_SIDE_PIXELS, PICTURE_FORMATS),
+        [(side, _QUALITY) for side in _SIDES],
+        room,
+    )
+
+
+def read_pixels(picture: bytes, side: int, formats: Sequence[str]) -> "Image.Image":
+    """Returns a picture's pixels and nothing else, upright, and reduced to no less than `side`."""
     from PIL import Image  # Pillow is imported here because only publishers need it.
 
     if not picture:
@@ -42,8 +51,8 @@ def make_cover_thumbnail(picture: bytes, room: int) -> bytes | None:
             f"the file is empty, damaged or larger than {MAX_COVER_SOURCE_IMAGE_BYTES >> 20} MiB"
         )
     try:
-        with _own_pixel_limit(), Image.open(io.BytesIO(picture), formats=_FORMATS) as original:
-            upright = _reduced(original)
+        with _own_pixel_limit(), Image.open(io.BytesIO(picture), formats=[*formats]) as original:
+            upright = _reduced(original, side)
     except (Image.DecompressionBombError, MemoryError):
         raise ValueError("the picture has too many pixels, and needs a smaller copy") from None
     except Exception as error:  # Each image decoder raises its own kinds of exception.
@@ -52,9 +61,14 @@ def make_cover_thumbnail(picture: bytes, room: int) -> bytes | None:
         ) from error
     pixels = Image.new("RGB", upright.size, "white")
     pixels.paste(upright, mask=upright)
-    for side in _SIDES:
+    return pixels
+
+
+def encode_within(pixels: "Image.Image", steps: Sequence[tuple[int, int]], room: int) -> bytes | None:
+    """Returns a JPEG of the first side and quality that fits in `room` bytes. It shrinks `pixels`."""
+    for side, quality in steps:
         pixels.thumbnail((side, side))
-        pixels.save(cover := io.BytesIO(), "JPEG", quality=_QUALITY, optimize=True)
+        pixels.save(cover := io.BytesIO(), "JPEG", quality=quality, optimize=True)
         if cover.tell() <= room:
             return cover.getvalue()
     return None
@@ -74,11 +88,10 @@ def _own_pixel_limit() -> Iterator[None]:
             Image.MAX_IMAGE_PIXELS = usual
 
 
-def _reduced(original: "Image.Image") -> "Image.Image":
-    """Returns an upright RGBA copy with at most about four times a cover's side."""
+def _reduced(original: "Image.Image", side: int) -> "Image.Image":
+    """Returns an upright RGBA copy with at most about twice that side."""
     from PIL import Image, ImageOps
 
-    side = 2 * MAX_COVER_SIDE_PIXELS
     # A progressive JPEG's coefficients are all held at once. Otherwise a JPEG is scaled as it is decoded.
     needed = (
         original.width * original.height * 2 * len(original.getbands()) * ("progressive" in original.info)
@@ -102,20 +115,19 @@ def _reduced(original: "Image.Image") -> "Image.Image":
     return ImageOps.exif_transpose(small)
 
 
-def is_cover_safe_to_decode(cover: bytes) -> bool:
+def is_cover_safe_to_decode(
+    cover: bytes, size: int = MAX_COVER_BYTES, side: int = MAX_COVER_SIDE_PIXELS
+) -> bool:
     """Whether an untrusted cover is a JPEG small enough for a browser to decode in little memory."""
     reader = Reader(cover)
     try:
-        if len(cover) > MAX_COVER_BYTES or reader.uint(2) != 0xFFD8:
+        if len(cover) > size or reader.uint(2) != 0xFFD8:
             return False
         while reader.uint(1) == 0xFF:
             marker, length = reader.uint(1), reader.uint(2)
             if marker in _FRAMES:
                 reader.take(1)
-                return (
-                    0 < reader.uint(2) <= MAX_COVER_SIDE_PIXELS
-                    and 0 < reader.uint(2) <= MAX_COVER_SIDE_PIXELS
-                )
+                return 0 < reader.uint(2) <= side and 0 < reader.uint(2) <= side
             if length < 2 or not (marker in (0xC4, 0xDB, 0xDD, 0xFE) or 0xE0 <= marker <= 0xEF):
                 break  # Only tables, comments and application data may precede the JPEG's frame header.
             reader.take(length - 2)

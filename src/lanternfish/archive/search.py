@@ -46,6 +46,7 @@ _SLICE = 1024  # Text is normalised in slices of this many characters.
 _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff]")
 # A word includes the vowel signs of Indic scripts. The index cuts words there, so the parts are one phrase.
 _WORD = re.compile(r"[^\W_](?:[^\W_]|[\u0900-\u0963\u0966-\u0dff])*")
+_NOT_ASCII = re.compile("[^\x00-\x7f]+")
 # Letters that normalisation does not split from their marks, and the Turkish lower case of `I`.
 # A soft hyphen is invisible, so it must not cut a word.
 _PLAIN_LETTERS = str.maketrans("\u0131\u0142\u00f8\u0111\u0127", "ilodh", "\u00ad")
@@ -376,6 +377,10 @@ def _spaced(text: str) -> str:
     return text if text.isascii() else _UNSPACED.sub(r" \g<0> ", text)
 
 
+def _without_marks(run: re.Match[str]) -> str:
+    return "".join(c for c in run[0].translate(_PLAIN_LETTERS) if not unicodedata.combining(c))
+
+
 def _plain(text: str) -> str:
     """Folds case and removes accents, within `MAX_NORMALISATION_GROWTH`."""
     if text.isascii():
@@ -383,10 +388,8 @@ def _plain(text: str) -> str:
     room = len(text.encode(errors="replace")) + MAX_NORMALISATION_GROWTH
     slices = []
     for start in range(0, len(text), _SLICE):
-        folded = (
-            unicodedata.normalize("NFKD", text[start : start + _SLICE]).casefold().translate(_PLAIN_LETTERS)
-        )
-        slices.append("".join(c for c in folded if not unicodedata.combining(c))[:room])
+        folded = unicodedata.normalize("NFKD", text[start : start + _SLICE]).casefold()
+        slices.append(_NOT_ASCII.sub(_without_marks, folded)[:room])
         room -= len(slices[-1])
         if not room:
             break

@@ -36,6 +36,7 @@ from lanternfish.cli.work import (
 )
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
+from lanternfish.runtime.units import format_size
 
 if TYPE_CHECKING:
     from lanternfish.archive.dublin_core import DublinCore
@@ -375,6 +376,8 @@ def _show(
             text = "; ".join(value) if name == "subject" else " ".join(value.split())
             label = "Licence" if name == "rights" else name.capitalize()
             print_result(f"    {text}" if name == "description" else f"    {label}: {text}")
+        if item.previews:
+            print_result(f"    Previews ({format_size(item.previews.bytes)}): {item.previews.companion}")
         for path, about in files.items():
             print_result(f"    File: {path}  {about.caption}".rstrip())
         if count > len(files):

@@ -15,13 +15,13 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.anthologies import AnthologySeeder
 from lanternfish.client.disks import find_disk, find_disk_unless_silent
 from lanternfish.client.task import TaskContext, close_on_exit, user_message_for_error
-from lanternfish.host import ConditionVariable, PathQueue, Semaphore
+from lanternfish.host import ConditionVariable, PathQueue, Semaphore, TaskGroup
 from lanternfish.library import served_links
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import ServableLink
 from lanternfish.library.gate import OwnCollection
 from lanternfish.library.records import PublishedEdition
-from lanternfish.manifest import Anthology, ShareUri
+from lanternfish.manifest import Anthology, Manifest, ShareUri
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
@@ -60,6 +60,7 @@ class Seed:
         self.file_warning: str | None = None
         self._disk = ""  # Each disk has its own job queues, so that one which hangs stops no other's seeds.
         self._is_awaited = False  # Whether a reader has asked for the link before it was open.
+        self._companions: TaskGroup | None = None
         self._client = client
         self._host = client.host
         self.coroutine = client.host.spawn(self._run())
@@ -131,10 +132,14 @@ class Seed:
         if reason := self._client.gate.why_withheld(OwnCollection(shared_path.manifest)):
             raise Refused(reason)
         user, listing = self._client.user_node, Listing(seeds.catalogue_of(self.offer.link))
-        with close_on_exit(
-            host, user.start_seeding(shared_path, host.now, public=self.offer.public, listing=listing)
-        ) as seeding:
+        with (
+            close_on_exit(
+                host, user.start_seeding(shared_path, host.now, public=self.offer.public, listing=listing)
+            ) as seeding,
+            TaskGroup(host) as self._companions,
+        ):
             self.shared_path = shared_path
+            self.follow_previews()
             self.seeding = seeding
             self.refusal = None
             if seeds.anthology:
@@ -159,6 +164,25 @@ class Seed:
                     + CHECK_DELAY_PER_SEED_S * len(seeds)
                 )
 
+    def follow_previews(self) -> None:
+        """Serves the previews that the catalogue lists for this link, for as long as it serves the link."""
+        link = self._client.seeds.previews.get((self.offer.root, self.offer.link))
+        if self._companions and self.shared_path:
+            self._companions.cancel_all_except([link])
+            if link and link not in self._companions:
+                self._companions.spawn(link, self._serve_previews(self.shared_path.manifest, link))
+
+    async def _serve_previews(self, manifest: Manifest, link: str) -> None:
+        from lanternfish.archive.previews import PreviewCache
+
+        host, cache = self._host, PreviewCache(self._client.library.home.path)
+        source = await host.await_blocking_job("previews", partial(cache.open, manifest))
+        if source and str(source.manifest.uri) == link:
+            seeding = self._client.user_node.start_seeding(source, host.now, public=self.offer.public)
+            seeding.is_reported = False
+            with close_on_exit(host, seeding):
+                await host.wait_until_cancelled()
+
 
 class SeedManager:
     """Starts and stops a client's seeds, each of which is identified by a shared path and a link."""
@@ -179,6 +203,7 @@ class SeedManager:
         self.anthology: AnthologySeeder | None = None
         # The links that the user's catalogue lists, if it is a large one, with the topic of its seeders.
         self._catalogued: dict[str, ShareUri] = {}
+        self.previews: dict[tuple[str, str], str] = {}  # Their companions' links, by path and link.
         self._edition: PublishedEdition | None = None  # The edition from which they were taken.
         # For each shared path, the signals to notify when one of its seeds changes.
         self.watchers: dict[str, list[ConditionVariable]] = {}
@@ -270,7 +295,10 @@ class SeedManager:
         self._catalogued, self._edition = {}, edition
         if edition and (topic := CatalogueUri.parse(edition.link).seeders_topic(len(edition.listed()))):
             self._catalogued = {listing.link: topic for listing in edition.listed()}
+        listed = edition.listed() if edition else ()
+        self.previews = {(one.root, one.link): one.previews for one in listed if one.previews}
         for seed in self._seeds.values():
+            seed.follow_previews()
             if seed.seeding:
                 seed.seeding.set_catalogue(self.catalogue_of(seed.offer.link), now)
 

@@ -447,6 +447,7 @@ class CatalogueService:
                     "added": item.added.isoformat() if item.added else None,
                     "about": about.specified_elements(),
                     "cover": _cover_url(item),
+                    "has_previews": bool(item.previews),
                 }
                 | {"catalogue": heading["title"], "catalogue_link": heading["link"]}
                 | {"publisher": heading["publisher"], "signer": heading["signer"]}

@@ -26,12 +26,14 @@ from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler
 from lanternfish.daemon.followers import RequestStream
 from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PlaybackPieceReader
+from lanternfish.daemon.previews import PreviewReader
 from lanternfish.daemon.queries import (
     BrowseFolder,
     CiteLink,
     CompleteFolderPath,
     CountSeeders,
     DescribeKey,
+    FetchPreview,
     FindEarlierEdition,
     FollowTransfer,
     InspectLink,
@@ -134,6 +136,8 @@ class DaemonApi(Api):
         self.register_handler(self._usage, ShowUsage)
         self.register_handler(self._files, ListTransferFiles)
         self.register_handler(self._look, InspectLink)
+        self.previews = PreviewReader(client, self.player)
+        self.register_handler(self.previews.read, FetchPreview)
         self.register_handler(lambda _: catalogues.describe_subscriptions(), ListCatalogues)
         self.register_handler(catalogues.search, SearchCatalogues)
         self.register_handler(

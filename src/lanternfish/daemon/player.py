@@ -132,6 +132,8 @@ class PlaybackPieceReader:
         for task in [one for one in self._client.transfers.values() if isinstance(one, MirrorTask)]:
             if task.may_write_to_collection(link) and (store := task.store_of(uri := ShareUri.parse(link))):
                 yield store, task.job_queue_of_copy(uri)
+            if task.previews and link in task.previews.stores:
+                yield task.previews.stores[link]
 
     async def _find_manifest(
         self, link: str, patience: float, *, is_offline: bool = False
@@ -146,7 +148,7 @@ class PlaybackPieceReader:
         if not self.manifest_if_known(link):
             for copy in await self._stopped_mirrors.copies_of(link):
                 return self._remember(link, copy.pieces.manifest)
-        if self.manifest_if_known(link) or not self._may_look_up(link) or is_coming or is_offline:
+        if self.manifest_if_known(link) or not self.may_look_up(link) or is_coming or is_offline:
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
         manifest = await self._viewers.ask(link, None, OnDemandPieceFetcher.fetch_manifest, patience)
         return manifest and self._remember(link, manifest)
@@ -199,7 +201,7 @@ class PlaybackPieceReader:
                         PathQueue("playback", task.path), look
                     ):
                         raise
-        if not self._may_look_up(link, has_failed=bool(failure)):
+        if not self.may_look_up(link, has_failed=bool(failure)):
             if failure:
                 raise failure
             return None
@@ -219,7 +221,7 @@ class PlaybackPieceReader:
         shares = (pieces[: SHARED_LEAD_PIECES if others else None] for pieces in (coming, *others))
         return [*dict.fromkeys(piece for turn in zip_longest(*shares) for piece in turn if piece is not None)]
 
-    def _may_look_up(self, link: str, *, has_failed: bool = False) -> bool:
+    def may_look_up(self, link: str, *, has_failed: bool = False) -> bool:
         """Whether the network may be asked for a collection. That could identify its hidden publisher.
 
         A home has nothing to hide about a link that it gave out publicly, or that it first downloaded.

@@ -47,6 +47,15 @@ class ListTransferFiles(SummariseTransfer, tag="files", frozen=True):
     described_by: str | None = None  # A followed catalogue, whose descriptions of the files are wanted too.
 
 
+class FetchPreview(Request, tag="picture", frozen=True):
+    """An API request for a small copy of one picture, which the catalogue's publisher has made."""
+
+    link: str
+    catalogue: str
+    index: NonNegativeCount
+    kind: Literal["thumbnail", "large"]
+
+
 class InspectLink(Request, tag="look", frozen=True):
     """An API request for a collection's name and size. It fetches the manifest, but starts no download."""
 

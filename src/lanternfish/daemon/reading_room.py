@@ -1,4 +1,4 @@
-"""All that a gateway's visitors can ask of the daemon: six read-only methods, feeds, and listed collections.
+"""All that a gateway's visitors can ask of the daemon: seven read-only methods, feeds, and collections.
 
 This is an allow-list. A method that is added to the API, or a field that is added to a description of the
 operator's subscriptions or transfers, does not reach visitors unless it is named here too.
@@ -23,7 +23,7 @@ from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
 from lanternfish.daemon.daemon_api import DaemonApi, cite_link
 from lanternfish.daemon.edition_watch import CATCHING_UP_S, EditionWatch
 from lanternfish.daemon.player import NO_MANIFEST_MESSAGE
-from lanternfish.daemon.queries import CiteLink, InspectLink, ListTransferFiles
+from lanternfish.daemon.queries import CiteLink, FetchPreview, InspectLink, ListTransferFiles
 from lanternfish.daemon.views import TransferSnapshot, list_files, with_descriptions
 from lanternfish.host import TaskGroup
 from lanternfish.host.bounds import evict_oldest_entries
@@ -66,6 +66,7 @@ class ReadingRoom:
 
     def __init__(self, api: DaemonApi, client: Client) -> None:
         self.player = api.player
+        self._previews = api.previews
         self._catalogues = api.catalogues
         self._client = client
         self._host = client.host
@@ -129,6 +130,14 @@ class ReadingRoom:
                     await self._offered_catalogue(catalogue)
                 await self.require_offered(query.id, manifest)
                 return files
+            case "picture":
+                picture = _decode(FetchPreview, params)
+                await self._offered_catalogue(picture.catalogue)
+                manifest = await self.fetch_manifest(picture.link)
+                preview = await self._previews.read(picture)
+                await self._offered_catalogue(picture.catalogue)
+                await self.require_offered(picture.link, manifest)
+                return preview
             case "cite":  # The answer holds only what the visitor has sent.
                 return await _unless_refused(cite_link(_decode(CiteLink, params)))
             case "resolve":

@@ -14,6 +14,7 @@ from lanternfish.archive.catalogue import (
     AllowedEdition,
     Catalogue,
     CatalogueEntry,
+    Previews,
     file_names_that_fit,
 )
 from lanternfish.archive.covers import (
@@ -24,6 +25,7 @@ from lanternfish.archive.covers import (
 )
 from lanternfish.archive.file_descriptions import with_descriptions_link
 from lanternfish.archive.pointer import SignedEditionPointer
+from lanternfish.archive.previews import PreviewCache
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import issued_links, links, taken_back
 from lanternfish.library.choices import LibrarySnapshot
@@ -146,6 +148,8 @@ def draft_edition(
         listing, before = succession.predecessors.get(path), describer.last_entry(path)
         cover = _cover(path, reading.shared_path, entries[path], listing, before, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
+        if previews := PreviewCache(library.home.path).open(reading.shared_path.manifest):
+            item = replace(item, previews=Previews(str(previews.manifest.uri), previews.manifest.total_bytes))
         inherited = {old.link for old in (before and before.earlier) or ()} - ended - {item.link}
         # An edition that this home did not sign may have ended any of them.
         wanted = (asked - {item.link}) | (inherited if is_newest else set())
@@ -262,6 +266,7 @@ def commit_published_edition(
         pointer = sign_edition(signer, content, newest, unix_time, only_adds=only_adds)
         listings = []
         takedowns = {one.link: one.takedowns or 0 for one in catalogue.collections}
+        previews = {one.link: one.previews.companion for one in catalogue.collections if one.previews}
         allowances = {
             one.link: [old.link for old in one.earlier] for one in catalogue.collections if one.earlier
         }
@@ -296,6 +301,7 @@ def commit_published_edition(
                     cited_id=edition.ids[path],
                     typed_files=typed_files,
                     described_files=described_files,
+                    previews=previews.get(link),
                 )
             )
         document = library.database.add_document(content)

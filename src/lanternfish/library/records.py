@@ -314,6 +314,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     # The documents with all its files' descriptions, and with those that the edition gives out.
     typed_files: str | None = None
     described_files: str | None = None
+    previews: str | None = None  # The link of the companion that has its pictures' previews.
 
     @property
     def key(self) -> str:

@@ -244,6 +244,11 @@ class SubscriptionTable:
                     self._database.add_document(part)
                 draft.catalogues[catalogue] = replace(followed, lacks_descriptions=False)
 
+    def previews_in_edition(self, document: str | None, link: str) -> str | None:
+        """Returns the link of a collection's previews, if a stored edition names one."""
+        entry = entry_with_link((document and self._database.load_document(document)) or b"", link)
+        return entry.previews.companion if entry and entry.link == link and entry.previews else None
+
     def describe_files(self, link: str, catalogues: Collection[str] | None = None) -> dict[str, DublinCore]:
         """Returns what the first of these catalogues that describes a collection's files says of them."""
         for catalogue, followed in self._database.read_snapshot().catalogues.items():

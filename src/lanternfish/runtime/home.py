@@ -71,7 +71,7 @@ _OWN_ENTRY = re.compile(
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
         | exclusions\.(place|trusted) | stamp\.spare\d | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
         | bans\.txt | fixity(\.log|\.order)? | disk-[0-9a-f]+
-        | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
+        | hashes | previews | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
     re.VERBOSE,
 )

@@ -181,19 +181,14 @@ class SharedPath:
 
         Returns empty bytes if the file is larger than `most` bytes, is damaged, or is not in the manifest.
         """
-        for index, file in enumerate(self.manifest.files):
-            if "/".join(file.path) == name and file.size <= most:
-                content = read_or_empty_if_damaged(self._disk, self._path_of(index), 0, file.size)
-                pieces = (content[at : at + PIECE_SIZE] for at in range(0, len(content), PIECE_SIZE))
-                piece_hashes = b"".join(
-                    merkle.piece_hash(merkle.leaf_hashes(piece), file.size) for piece in pieces
-                )
-                return (
-                    content
-                    if len(content) == file.size and MerkleTree(piece_hashes).root == file.root
-                    else b""
-                )
-        return b""
+        if (index := self.manifest.find_file(name)) is None or (
+            file := self.manifest.files[index]
+        ).size > most:
+            return b""
+        content = read_or_empty_if_damaged(self._disk, self._path_of(index), 0, file.size)
+        pieces = (content[at : at + PIECE_SIZE] for at in range(0, len(content), PIECE_SIZE))
+        piece_hashes = b"".join(merkle.piece_hash(merkle.leaf_hashes(piece), file.size) for piece in pieces)
+        return content if len(content) == file.size and MerkleTree(piece_hashes).root == file.root else b""
 
     def find_changed_files(self) -> ChangedFiles:
         """Finds files that no longer match the manifest, reading only those with a new modification time.

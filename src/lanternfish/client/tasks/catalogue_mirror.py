@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, Previews
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
@@ -114,6 +114,7 @@ class CatalogueMirror:
         self._note_origin = note_origin
         self._pass_on_descriptions = pass_on_descriptions
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
+        self.previews: dict[ShareUri, Previews] = {}  # Of those that have any.
         self.title: str | None = None
         self.public = public
         # The queue for locking copies and for scanning the folder, which must not run at the same time.
@@ -176,6 +177,7 @@ class CatalogueMirror:
         # Saved copies are opened apart, or they would wait for every collection that has no seeder.
         self._opening_slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         self._permit = MirrorPermit(user.host, self._subscriber, lambda: (self._edition() or (0,))[0])
+        self.may_serve = self._permit.may_serve
         self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
         self._is_closed = False  # Whether it has been dark for so long that its collections have no tasks.
         self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
@@ -335,6 +337,7 @@ class CatalogueMirror:
         self._earlier = await self._earlier_editions_held(catalogue)
         self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        self.previews = {uri: item.previews for uri, item in self._items.items() if item.previews}
         self._anthology.follow(catalogue, self._items, self._host.now)
         self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
         self.links = frozenset(item.link for item in self._items.values())

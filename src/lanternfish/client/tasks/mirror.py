@@ -25,6 +25,7 @@ from lanternfish.client.tasks.catalogue_mirror import (
     job_queue_of,
 )
 from lanternfish.client.tasks.companions import mirror_descriptions
+from lanternfish.client.tasks.previews import PreviewMirror
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import requests
@@ -58,6 +59,7 @@ class MirrorTask(TransferTask):
         self._uri = CatalogueUri.parse(self.request.link)
         # Kept after the task stops, because it knows which collections the task writes to.
         self._mirror: CatalogueMirror | None = None
+        self.previews: PreviewMirror | None = None
         self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
@@ -139,6 +141,10 @@ class MirrorTask(TransferTask):
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
+                if request.disk is None:  # Under a limit, all the room goes to originals.
+                    disk, name = MountCheckingDisk(home), self._uri.fingerprint
+                    self.previews = PreviewMirror(client.user_node, self._mirror, disk, folder, name)
+                    group.spawn("previews", self.previews.run())
                 if not is_limit_recorded:
                     group.spawn("recording the limit", self._retry_recording_limit())
                 await self._mirror.run()

@@ -18,6 +18,7 @@ from lanternfish.client.tasks.announcing import (
     ask_ring,
     look_up_catalogue_pointer,
 )
+from lanternfish.client.tasks.previews import make_previews
 from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.client.tasks.vouching import vouching_for_seeds
 from lanternfish.crypto import KEY_SIZE
@@ -297,6 +298,7 @@ class PublishTask(SeedingTask):
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
         host, library = self.host, self.client.library
+        unmade = await make_previews(self, {path: one.shared_path for path, one in readings.items()})
         # A home without a key begins a new catalogue, of which nobody can have an edition.
         if uri := await host.await_blocking_job("covers", partial(keys.catalogue_uri_if_any, library.home)):
             await self._look_for_newer_edition(uri)
@@ -316,7 +318,7 @@ class PublishTask(SeedingTask):
                 host.unix_time(host.now),
             )
         )
-        return " ".join(draft.remarks) or None
+        return " ".join(filter(None, [*draft.remarks, unmade])) or None
 
     @property
     def error(self) -> str | None:

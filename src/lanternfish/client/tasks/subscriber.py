@@ -487,7 +487,15 @@ class CatalogueSubscriber:
 
 def as_needed_by_mirror(whole: Catalogue) -> Catalogue:
     items = (
-        CatalogueEntry(one.name, one.link, one.files, one.bytes, earlier=one.earlier, described=one.described)
+        CatalogueEntry(
+            one.name,
+            one.link,
+            one.files,
+            one.bytes,
+            earlier=one.earlier,
+            described=one.described,
+            previews=one.previews,
+        )
         for one in whole.collections
     )
     return Catalogue(whole.title, whole.publisher, tuple(items), whole.descriptions)

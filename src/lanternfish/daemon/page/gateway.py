@@ -130,6 +130,9 @@ class GatewayServer:
         if (method := request.match_info["method"]) == "look":  # It waits only for the network.
             result = await self._on_node(self._room.answer(method, params))
             result["content"] = f"content/{result['link']}"
+        elif method == "picture":  # So does this.
+            await self._visitors.of(request).wait_to_receive(0)
+            result = await self._on_node(self._room.answer(method, params))
         else:
             async with (visitor := self._visitors.of(request)).one_query:
                 await visitor.wait_to_receive(0)  # Answers must not pile up behind the visitor's limit.

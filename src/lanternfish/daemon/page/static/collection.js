@@ -160,6 +160,9 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
   if (!root) return error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("collection.fetching")}<//>`;
 
   const address = ({ index }) => `${content}/${index}`;
+  const isHere = yours || Boolean(transfer?.saved && !transfer.part);
+  // The parameters with which to ask for a picture's preview. A picture that is here needs none but the publisher's own.
+  const previewOf = listed?.has_previews && (yours || !isHere) ? ({ index }, kind) => ({ link, catalogue: listed.catalogue_link, index, kind }) : null;
   const canDownload = download && !yours && (!transfer?.saved || transfer.part);
   const chosen = selection ? whole.files.filter(({ index }) => selection.has(index)) : [];
   const chosenBytes = chosen.reduce((sum, { size }) => sum + size, 0);
@@ -170,7 +173,7 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
   return html`
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
-        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} waiting=${waiting} isDescribed=${Boolean(listed)}
+        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} previewOf=${previewOf} isHere=${isHere} waiting=${waiting} isDescribed=${Boolean(listed)}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}
           caption=${file.about && html`<${Caption} key=${file.index} link=${link} file=${file} described_by=${described_by} />`}>
           <${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />
@@ -196,7 +199,7 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
           </div>`}
         ${listed?.described?.awaited && html`<small>${t("files.undescribed")}</small>`}
         ${root.files.length === 0 && html`<p role="status">${t("files.nothing")}</p>`}
-        <${Tree} link=${link} root=${root} address=${address} current=${file} selection=${selection} onSelect=${setSelection}
+        <${Tree} link=${link} root=${root} address=${address} previewOf=${previewOf} current=${file} selection=${selection} onSelect=${setSelection}
           isDownloading=${transfer?.kind === "get"} onOpen=${(one) => (one === file ? revealViewer() : go({ ...here, file: one.path }))} />
       </section>
     </div>`;

@@ -1,5 +1,6 @@
 // Thumbnails, and the scans that browsers cannot read: TIFF and JPEG 2000. All are decoded inside picture.html.
 
+import { call, useQuery } from "./api.js";
 import { fetchBytes, Fetching, fetchLibraries, useBytes } from "./fetching.js";
 import { keepPlace, placeIn } from "./navigation.js";
 import { html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
@@ -75,6 +76,21 @@ function DecodedScan({ link, file, zoomed, address, failure, waiting }) {
       </div>`}`;
 }
 
+// Stands in for a picture that is slow to fetch, until the reader asks for the original.
+export function Preview({ file, zoomed, previewOf, waiting, onOriginal }) {
+  const { result: source, error, isStale } = useQuery(previewOf && "picture", previewOf?.(file, "large"), { every: null });
+  const isComing = isStale && !error;
+  return html`
+    <div class="actions">
+      <small class="grow">${t(isComing || source ? (isScan(file) ? "viewer.previewOfScan" : "viewer.preview") : "viewer.noPreview")}</small>
+      <button id="original" onClick=${onOriginal}>${t("viewer.original", { size: size(file.size) })}</button>
+    </div>
+    ${(isComing || source) && html`
+      <div class="mount ${zoomed ? "zoomed" : ""}" tabindex=${zoomed ? 0 : null}>
+        ${source ? html`<img src=${source} alt=${file.path} />` : html`<${Fetching} waiting=${waiting} />`}
+      </div>`}`;
+}
+
 const thumbnails = new Map(); // Their pixels by address, oldest first.
 // The thumbnails that are on screen and not yet made. Few are fetched at once, so that the viewer still gets
 // some of the browser's six connections.
@@ -91,16 +107,28 @@ async function makeThumbnails() {
   makeThumbnails();
 }
 
-// A thumbnail costs its whole file, so it is fetched only while it is on screen, and if the file `isAllowed`.
-export function Thumbnail({ file, address, isAllowed }) {
+async function pixelsOf(source) {
+  const image = Object.assign(new Image(), { src: source });
+  await image.decode();
+  const canvas = Object.assign(document.createElement("canvas"), { width: image.width, height: image.height }).getContext("2d");
+  canvas.drawImage(image, 0, 0);
+  return { pixels: canvas.getImageData(0, 0, image.width, image.height) };
+}
+
+// A thumbnail is fetched only while it is on screen. Unless its publisher has made one, which `previewOf` asks for, it
+// costs the whole file, and so is made only if that `isAllowed`.
+export function Thumbnail({ file, address, previewOf, isAllowed }) {
   const [pixels, setPixels] = useState(thumbnails.get(address));
   const ref = useRef();
   useEffect(() => {
-    if (pixels || !isAllowed || file.size > MAX_SCAN_BYTES) return;
+    const mayFetch = isAllowed && file.size <= MAX_SCAN_BYTES;
+    if (pixels || !(mayFetch || previewOf)) return;
     let control, timer;
     async function make() {
       const { signal } = (control = new AbortController());
-      const made = await fetchBytes(address, 0, file.size, signal).then((bytes) => decode(bytes, THUMBNAIL_SIDE, 0, signal)).catch(() => null);
+      const ofOriginal = () => mayFetch && fetchBytes(address, 0, file.size, signal).then((bytes) => decode(bytes, THUMBNAIL_SIDE, 0, signal));
+      const preview = previewOf && (await call("picture", previewOf(file, "thumbnail")).catch(() => null));
+      const made = await Promise.resolve(preview ? pixelsOf(preview) : ofOriginal()).catch(() => null);
       if (!made?.pixels) return;
       thumbnails.set(address, made.pixels);
       if (thumbnails.size > MAX_KEPT_THUMBNAILS) thumbnails.delete(thumbnails.keys().next().value);
@@ -113,6 +141,6 @@ export function Thumbnail({ file, address, isAllowed }) {
     });
     watcher.observe(ref.current);
     return () => (watcher.disconnect(), cancel());
-  }, [isAllowed, pixels]);
+  }, [isAllowed, Boolean(previewOf), pixels]);
   return html`<span ref=${ref} class="thumbnail">${pixels ? html`<${Pixels} pixels=${pixels} />` : html`<${Icon} name="image" />`}</span>`;
 }

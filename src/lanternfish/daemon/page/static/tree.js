@@ -59,7 +59,7 @@ export function matching(files, filter) {
 
 // Renders the tree. `selection` is a set of file indexes while the user is selecting files, and null
 // otherwise.
-export function Tree({ link, root, address, current, onOpen, selection, onSelect, isDownloading }) {
+export function Tree({ link, root, address, previewOf, current, onOpen, selection, onSelect, isDownloading }) {
   // Whether each folder that the user has toggled is open, by the folder's key.
   const [toggled, setToggled] = useRetainedState("folders", link, new Map());
   // The size up to which pictures get thumbnails, or 0 while they are listed like other files.
@@ -75,7 +75,7 @@ export function Tree({ link, root, address, current, onOpen, selection, onSelect
   const visible = (parent) => parent.children.flatMap((node) => (!node.children ? node.files : isOpen(node, parent) ? visible(node) : []));
   const listed = visible(root);
   const pictures = listed.filter(({ media }) => media === "image");
-  const large = thumbnailBytes ? pictures.filter((file) => file.size > thumbnailBytes) : [];
+  const large = thumbnailBytes && !previewOf ? pictures.filter((file) => file.size > thumbnailBytes) : [];
   const largest = large.reduce((most, file) => Math.max(most, file.size), 0);
   const indices = isDownloading ? listed.map(({ index }) => index) : [];
   const { result } = useQuery(isDownloading && "files", { id: link, indices, limit: indices.length });
@@ -105,7 +105,7 @@ export function Tree({ link, root, address, current, onOpen, selection, onSelect
           <button class="row" aria-current=${file === current} aria-label=${t(`verb.${file.media ?? "file"}`, { name: file.about?.title ?? node.name })}
             onClick=${() => onOpen(file)}>
             ${isTile
-              ? html`<${Thumbnail} file=${file} address=${address(file)} isAllowed=${file.size <= thumbnailBytes} />`
+              ? html`<${Thumbnail} file=${file} address=${address(file)} previewOf=${previewOf} isAllowed=${file.size <= thumbnailBytes} />`
               : html`<${Icon} name=${file.media ?? "file"} />`}
             <${FileName} name=${node.name} about=${file.about} /><small>${size(file.size)}</small>
           </button>

@@ -7,7 +7,7 @@
 
 import { Pdf } from "./book.js";
 import { Fetching, useBytes } from "./fetching.js";
-import { isScan, Scan } from "./pictures.js";
+import { isScan, Preview, Scan } from "./pictures.js";
 import { Recording, stopPlaying } from "./recording.js";
 import { html, useLayoutEffect, useMemo, useRef, useState } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
@@ -15,6 +15,8 @@ import { decodeText, nameOf, size, t } from "./words.js";
 
 const MAX_TEXT_BYTES = 1_000_000; // Only this many bytes of a text file are shown.
 const MAX_PRELOADED_BYTES = 2_000_000; // A larger photo is fetched only when it is asked for.
+// A picture of the first size has a large preview, if its collection has any. One of the second is never fetched unasked.
+const [MIN_PREVIEWED_BYTES, MIN_ANNOUNCED_BYTES] = [1_000_000, 20_000_000];
 // What a reader may choose for a file that is not in UTF-8.
 const OLD_ENCODINGS = [
   ...[1252, 1250, 1251, 1253, 1254, 1255, 1256, 1257, 1258, 874].map((page) => `windows-${page}`),
@@ -29,8 +31,9 @@ export function revealViewer() {
 }
 
 // The file viewer. Previous and Next move among `files`, and `address` returns the URL of a file's content.
+// `previewOf` is given if the collection has previews, and `isHere` if its files are on this computer.
 // `isDescribed` says that the collection's description has arrived, which pushes the viewer down.
-export function Viewer({ link, file, files, address, waiting, isDescribed, onTurn: onTurned, onClose, caption, children }) {
+export function Viewer({ link, file, files, address, previewOf, isHere, waiting, isDescribed, onTurn: onTurned, onClose, caption, children }) {
   const [attempt, setAttempt] = useState(0);
   const [step, setStep] = useState(1);
   const [zoomed, setZoomed] = useState(false);
@@ -44,7 +47,9 @@ export function Viewer({ link, file, files, address, waiting, isDescribed, onTur
     if (turnedTo.current?.index !== file.index) revealViewer();
     turnedTo.current = null;
   }, [file.index, isDescribed]);
-  const Stage = isScan(file) ? Scan : (VIEWERS_BY_MEDIA[file.media] ?? Unknown);
+  const [wanted, setWanted] = useState(); // The index of the large picture whose original has been asked for.
+  const isSlow = file.media === "image" && !isHere && file.size >= (previewOf ? MIN_PREVIEWED_BYTES : MIN_ANNOUNCED_BYTES);
+  const Stage = isSlow && wanted !== file.index ? Preview : isScan(file) ? Scan : (VIEWERS_BY_MEDIA[file.media] ?? Unknown);
   function close() {
     if (Stage === Recording) stopPlaying();
     onClose();
@@ -79,6 +84,7 @@ export function Viewer({ link, file, files, address, waiting, isDescribed, onTur
       </div>
       <div id="stage" class="stack" data-media=${file.media}>
         <${Stage} key=${`${attempt} ${Stage === Photo || file.index}`} file=${file} ahead=${alike[at + step]} zoomed=${zoomed}
+          previewOf=${previewOf} onOriginal=${() => setWanted(file.index)}
           link=${link} files=${files} address=${address} failure=${failure} waiting=${waiting} onTurn=${onTurn} onClose=${close} />
       </div>
       ${caption}
@@ -99,11 +105,11 @@ function Picture({ onGone, ...attributes }) {
 // Shows a photo, and preloads the next one in a hidden element, because the browser is forbidden to cache
 // content. Preloading starts only after the visible photo has arrived, so that the two do not compete for
 // bandwidth.
-function Photo({ file, ahead, zoomed, address, failure, waiting }) {
+function Photo({ file, ahead, zoomed, address, previewOf, failure, waiting }) {
   const states = useRef(new Map()).current; // The loading state of each photo: "ready" or "failed".
   const [, redraw] = useState();
   const mark = (one, state) => ({ target }) => target.isConnected && (states.set(one, state), redraw({}));
-  const photos = [file, states.has(file) && ahead?.size <= MAX_PRELOADED_BYTES && ahead].filter(Boolean);
+  const photos = [file, states.has(file) && ahead?.size <= (previewOf ? MIN_PREVIEWED_BYTES - 1 : MAX_PRELOADED_BYTES) && ahead].filter(Boolean);
   return html`
     <div class="mount ${zoomed ? "zoomed" : ""}" tabindex=${zoomed ? 0 : null}>
       ${photos.map((one) => html`

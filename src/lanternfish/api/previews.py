@@ -1,0 +1,30 @@
+"""Reads a picture's preview for the Python interface."""
+
+from collections.abc import Callable
+
+from lanternfish.api.remote_file import RemoteFile
+from lanternfish.archive.previews import SHAPES, PreviewCache, PreviewKind, is_preview_safe_to_decode
+from lanternfish.library.library import Library
+from lanternfish.library.own_links import load_anonymous_manifest
+from lanternfish.library.subscriptions import SubscriptionTable
+
+
+def read_preview(
+    library: Library, open_file: Callable[[str, str], RemoteFile], link: str, path: str, kind: PreviewKind
+) -> bytes | None:
+    table, followed = SubscriptionTable(library.database), library.database.read_snapshot().catalogues
+    # To look up the previews of one's own collection could show who has published it.
+    if own := load_anonymous_manifest(library.database, link):
+        index = own.find_file(path)
+        parts = None if index is None else PreviewCache(library.home.path).parts_of(own.files[index])
+        return parts[kind].read(0, parts[kind].size) if parts and kind in parts else None
+    for companion in filter(
+        None, (table.previews_in_edition(one.document, link) for one in followed.values())
+    ):
+        try:
+            with open_file(companion, f"{kind}/{path}.jpg") as file:
+                preview = file.read(SHAPES[kind].max_bytes + 1)
+        except FileNotFoundError:
+            return None
+        return preview if is_preview_safe_to_decode(kind, preview) else None
+    return None
