@@ -96,7 +96,14 @@ class PlaybackPieceReader:
         raise Refused(NO_MANIFEST_MESSAGE)
 
     async def fetch_piece(
-        self, id: str, manifest: Manifest, file: int, coming: list[int], *, shows_damage: bool = True
+        self,
+        id: str,
+        manifest: Manifest,
+        file: int,
+        coming: list[int],
+        *,
+        shows_damage: bool = True,
+        may_hurry: bool = True,
     ) -> bytes:
         """Waits for the first piece in `coming`, and returns it. The rest are read ahead.
 
@@ -107,7 +114,7 @@ class PlaybackPieceReader:
         self._awaited.append(awaited := (manifest.uri, coming))
         try:
             while self._link_of(id) == str(manifest.uri):
-                if (parcel := await self._read(manifest, file, coming, shows_damage)) is not None:
+                if (parcel := await self._read(manifest, file, coming, shows_damage, may_hurry)) is not None:
                     return parcel
                 await self._host.sleep(POLL_INTERVAL_S)
         finally:
@@ -166,7 +173,7 @@ class PlaybackPieceReader:
         return manifest
 
     async def _read(
-        self, manifest: Manifest, file: int, coming: list[int], shows_damage: bool
+        self, manifest: Manifest, file: int, coming: list[int], shows_damage: bool, may_hurry: bool
     ) -> bytes | None:
         link = str(manifest.uri)
         failure: Exception | None = None
@@ -208,7 +215,12 @@ class PlaybackPieceReader:
         viewed = [self._client.viewed_pieces.get(manifest.uri, piece) for piece in coming]
         if None not in viewed:  # No seeder need be sought, or told that the collection is being read again.
             return viewed[0]
-        ask = partial(self._viewers.ask, link, manifest, lambda one, left: one.fetch_piece(coming, left))
+        ask = partial(
+            self._viewers.ask,
+            link,
+            manifest,
+            lambda one, left: one.fetch_piece(coming, left, may_hurry=may_hurry),
+        )
         if viewed[0] is None:
             return await ask(PATIENCE_S)
         with contextlib.suppress(Refused):  # A piece that is at hand does not depend on the reading ahead.

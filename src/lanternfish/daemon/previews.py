@@ -72,8 +72,14 @@ class PreviewReader:
         with TaskGroup(self._host) as group:
             group.spawn("watching", end_a_vain_wait())
             for at, piece in enumerate(pieces := manifest.pieces_of_file(index)):
+                # Only the last piece ends the wait, and on a slow line redundant requests delay it.
                 parcel = await self._player.fetch_piece(
-                    companion, manifest, index, [*pieces[at:]], shows_damage=False
+                    companion,
+                    manifest,
+                    index,
+                    [*pieces[at:]],
+                    shows_damage=False,
+                    may_hurry=piece == pieces[-1],
                 )
                 preview += b"".join(
                     part for span, part in manifest.unpack_parcel(piece, parcel) if span.file == index

@@ -139,7 +139,7 @@ class OnDemandPieceFetcher:
         assert self._pieces and self._pieces.manifest
         return self._pieces.manifest
 
-    async def fetch_piece(self, coming: Sequence[int], patience: float) -> bytes:
+    async def fetch_piece(self, coming: Sequence[int], patience: float, *, may_hurry: bool = True) -> bytes:
         """Waits for the first of the `coming` pieces and returns it. The others are prefetched.
 
         Raises the same exceptions as `fetch_manifest`.
@@ -148,7 +148,7 @@ class OnDemandPieceFetcher:
         def arrived() -> bytes | None:
             pieces = self._source()
             assert pieces
-            pieces.want_pieces(coming, self._client.host.now)
+            pieces.want_pieces(coming, self._client.host.now, may_hurry=may_hurry)
             return pieces.cached_parcel(coming[0])
 
         await self.fetch_manifest(patience)

@@ -69,7 +69,7 @@ class OnDemandFetcher:
     def received_chunks(self) -> int:
         return self._fetch.table.received_chunks
 
-    def want_pieces(self, pieces: Sequence[int], now: float) -> None:
+    def want_pieces(self, pieces: Sequence[int], now: float, *, may_hurry: bool = True) -> None:
         """Fetches the given pieces, in order. Those that are already cached are marked as recently used."""
         assert self.manifest
         missing = [piece for piece in pieces if self.cached_parcel(piece) is None]
@@ -78,7 +78,9 @@ class OnDemandFetcher:
             self._asked |= dict.fromkeys(new)
             self._fetch.want_pieces(self.manifest, bits.bitset_of(new), now)
         are_few = sum(map(len, self._cache.awaited.values())) <= MAX_HURRIED_PIECES
-        self._is_hurried = are_few and (was_hurried or (bool(missing) and missing[0] == pieces[0]))
+        self._is_hurried = (
+            may_hurry and are_few and (was_hurried or (bool(missing) and missing[0] == pieces[0]))
+        )
         if missing and missing[0] == pieces[0]:
             self._needed[pieces[0]] = None
         # Of the urgent pieces the lowest goes first, so they must be too few to fill the line between them.
