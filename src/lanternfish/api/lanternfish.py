@@ -300,9 +300,7 @@ class Lanternfish:
 
         found = self._resolve(link)
         path = "/".join(filter(None, [found.path, path]))
-        return read_preview(
-            self._client.library, self.open, found.link, path, "large" if large else "thumbnail"
-        )
+        return read_preview(self._database, self.open, found.link, path, "large" if large else "thumbnail")
 
     def _await_catalogues(self) -> None:
         def awaited() -> list[str]:

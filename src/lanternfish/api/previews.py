@@ -4,19 +4,19 @@ from collections.abc import Callable
 
 from lanternfish.api.remote_file import RemoteFile
 from lanternfish.archive.previews import SHAPES, PreviewCache, PreviewKind, is_preview_safe_to_decode
-from lanternfish.library.library import Library
+from lanternfish.library.database import Database
 from lanternfish.library.own_links import load_anonymous_manifest
 from lanternfish.library.subscriptions import SubscriptionTable
 
 
 def read_preview(
-    library: Library, open_file: Callable[[str, str], RemoteFile], link: str, path: str, kind: PreviewKind
+    database: Database, open_file: Callable[[str, str], RemoteFile], link: str, path: str, kind: PreviewKind
 ) -> bytes | None:
-    table, followed = SubscriptionTable(library.database), library.database.read_snapshot().catalogues
+    table, followed = SubscriptionTable(database), database.read_snapshot().catalogues
     # To look up the previews of one's own collection could show who has published it.
-    if own := load_anonymous_manifest(library.database, link):
+    if own := load_anonymous_manifest(database, link):
         index = own.find_file(path)
-        parts = None if index is None else PreviewCache(library.home.path).parts_of(own.files[index])
+        parts = None if index is None else PreviewCache(database.path.parent).parts_of(own.files[index])
         return parts[kind].read(0, parts[kind].size) if parts and kind in parts else None
     for companion in filter(
         None, (table.previews_in_edition(one.document, link) for one in followed.values())
