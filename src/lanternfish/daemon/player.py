@@ -173,7 +173,7 @@ class PlaybackPieceReader:
         return manifest
 
     async def _read(
-        self, manifest: Manifest, file: int, coming: list[int], shows_damage: bool, may_hurry: bool
+        self, manifest: Manifest, file: int, coming: list[int], shows_damage: bool, may_hurry: bool = True
     ) -> bytes | None:
         link = str(manifest.uri)
         failure: Exception | None = None
