@@ -171,6 +171,9 @@ class TorNetwork(judge.Network):
     def ask(self, node, *argv):
         return ""
 
+    def paused_seconds(self):
+        return {}  # Tor does not report its pauses.
+
     def start_all(self, role, event):
         pass
 
