@@ -60,7 +60,7 @@ def test_only_an_accepted_request_for_the_network_takes_a_node_online(tmp_path, 
         [*node.run_one_shot(commands.RunTransfers([DownloadRequest(LINK, str(tmp_path), public=True)]))]
     assert not node.runner.node.user
     with node.opened(commands.RunTransfers([DownloadRequest(LINK, str(tmp_path))])):
-        assert directory.recv(1)
+        assert directory.recv(2000)
 
 
 def test_an_error_in_the_event_loop_ends_every_request_and_reaches_the_caller(tmp_path, node):

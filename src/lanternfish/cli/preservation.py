@@ -367,7 +367,7 @@ def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str], home: Path
     from lanternfish import system
 
     def described(file: dict[str, Any]) -> str:
-        other = f"; the link of {file['differs_in']} has another version" if "differs_in" in file else ""
+        other = f"; you shared another version in {file['differs_in']}" if "differs_in" in file else ""
         change = "edited or damaged" if file.get("same_size") else CHANGE_DESCRIPTIONS[file["change"]]
         return f"{file['name']} ({change}{other})"
 
@@ -393,7 +393,7 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
     for kind, names in lists.items():
         lines += [f"  {kind:7} {name}" for name in names[:MAX_NAMES_SHOWN]]
         if len(names) > MAX_NAMES_SHOWN:
-            lines.append(f"  {kind:7} and {len(names) - MAX_NAMES_SHOWN:,} more")
+            lines.append(f"  {kind:7} and {len(names) - MAX_NAMES_SHOWN:,} more, which the log of checks lists")
     return lines
 
 

@@ -9,10 +9,13 @@ from lanternfish.cli.full_disk import find_waiting_daemon
 from lanternfish.cli.options import CommonOptions, common
 from lanternfish.cli.output import print_json, print_result
 from lanternfish.runtime import running_command_statuses
+from lanternfish.runtime.units import format_size
 
 # When several commands are running in a home, the top-level fields of the JSON output come from the first of
 # these that is running.
 STATUS_QUERY_ORDER = ("relay", "directory", "daemon")
+# These fields, and those within them, are in bytes a second.
+RATE_FIELDS = "rate", "uplink_rate", "upload", "capacity", "capacity_by_side", "rated_capacity"
 
 
 @click.command()
@@ -36,7 +39,7 @@ def status(common: CommonOptions) -> None:
             print_result(line)
 
 
-def format_status_fields(fields: dict[str, Any], indent: str) -> Iterator[str]:
+def format_status_fields(fields: dict[str, Any], indent: str, are_rates: bool = False) -> Iterator[str]:
     for name, value in fields.items():
         label = f"{indent}{name.replace('_', ' ')}:"
         if isinstance(value, list) and value and isinstance(value[0], dict):
@@ -45,7 +48,11 @@ def format_status_fields(fields: dict[str, Any], indent: str) -> Iterator[str]:
             continue
         if isinstance(value, dict):
             yield label
-            yield from format_status_fields(value, indent + "  ")
+            yield from format_status_fields(value, indent + "  ", name in RATE_FIELDS)
+        elif (are_rates or name in RATE_FIELDS) and isinstance(value, int | float):
+            yield f"{label} {format_size(value)}/s"
+        elif name == "longest_step":
+            yield f"{label} {value.partition('.<locals>')[0]}"
         else:
             yield f"{label} {round(value, 3) if isinstance(value, float) else value}"
 

@@ -55,7 +55,7 @@ def resolve_exclusions(
         if pattern and is_new and not any(matches):
             where = shown(roots[0]) if len(roots) == 1 else "any of the folders that you named"
             raise StoreError(
-                f"The exclusion '{shown(pattern)}' matches nothing inside {where}, so nothing was changed."
+                f"The exclusion '{shown(pattern)}' matches nothing inside {where}, so it was not added."
                 " Check its spelling, or give the path of the file or folder to leave out."
             )
         for root, patterns in interpretations.items():
@@ -157,7 +157,7 @@ def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) ->
         by_name = FileSelectionRules(exclude=(pattern,)).excludes(to_manifest_names([root.name]))
         if by_name or _covers(root, pattern, cwd):
             raise StoreError(
-                f"The exclusion '{shown(pattern)}' matches all of {shown(root)}, so nothing was changed."
+                f"The exclusion '{shown(pattern)}' matches all of {shown(root)}, so it was not added."
                 " To keep that private, take it off the list of paths to share. To leave out something"
                 " inside a folder, give its whole path."
             )

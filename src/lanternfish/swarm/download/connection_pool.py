@@ -166,7 +166,7 @@ class ConnectionPool(ChunkRouter):
                 return WaitReason(
                     "meeting", own_guards.download_wait_reason, MAX_BACKOFF_WITHOUT_CONNECTIONS_S
                 )
-            cause = f"none of {len(self.dialler.queue.peers)} known seeders has answered yet"
+            cause = f"no seeder has answered yet ({len(self.dialler.queue.peers)} found)"
             cause += ": they may be offline, or their own relays may be busy"
             return WaitReason("meeting", cause + advice_without_seeders, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
