@@ -49,10 +49,19 @@ def as_spelled_on_disk(path: Path) -> Path:
     for part in path.parts[1:]:
         listed = part
         with contextlib.suppress(OSError):
-            if LOCAL_DISK.stat(found / part) and part not in (names := LOCAL_DISK.list_folder(found)):
+            if _may_be_misspelled(found, part) and part not in (names := LOCAL_DISK.list_folder(found)):
                 listed = next((name for name in names if _folded(name) == _folded(part)), part)
         found /= listed
     return found
+
+
+def _may_be_misspelled(folder: Path, name: str) -> bool:
+    """Spares most listings, which would make a check of every entry in a folder take quadratic time."""
+    other = name.swapcase()
+    is_plain = name.isascii() and name == name.rstrip(". ")
+    if is_plain and (other == name or not LOCAL_DISK.stat(folder / other)):
+        return False
+    return bool(LOCAL_DISK.stat(folder / name))
 
 
 def _folded(name: str) -> str:

@@ -393,7 +393,9 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
     for kind, names in lists.items():
         lines += [f"  {kind:7} {name}" for name in names[:MAX_NAMES_SHOWN]]
         if len(names) > MAX_NAMES_SHOWN:
-            lines.append(f"  {kind:7} and {len(names) - MAX_NAMES_SHOWN:,} more, which the log of checks lists")
+            lines.append(
+                f"  {kind:7} and {len(names) - MAX_NAMES_SHOWN:,} more, which the log of checks lists"
+            )
     return lines
 
 
