@@ -36,14 +36,40 @@ once exempt, because a claim covered it while the disk failed. That claim would 
 **Its rendezvous points** are the other. We first thought that they could be forgotten, as they were when a `get` was killed. But
 the download goes on, and a share that had been kept from those relays would enter at them at once. They are now part of every
 session's memory, and a starting daemon gets them when it asks for the node. A command that is new, and wins the lock, learns
-of them when the first earlier session attaches, which is normally some tens of milliseconds later.
+of them when the first earlier session attaches, which it tries to do every 20 ms. With the inheritance switched off,
+`tests/cli/test_one_node.py` found a relay next to both ends in each of three runs.
 
 ## What it costs
 
-FIGURES
+The machine had three to four times as many runnable processes as cores, so the versions ran in turn or side by side, and
+processor time is the better guide. Each `get` had a new home, eight relays on loopback and a public seeder. Figures are medians.
 
-**The source grew,** by about 600 lines, where the plan expected it to shrink by 150. The agreement between processes was about 450
-lines, as estimated. But the plan had a takeover send the requests again, and had Python's `open` and `search` already in the API.
+| | before | after |
+|---|---|---|
+| `get` of 300 kB, 24 pairs: to the first verified byte | 2.64 s | 2.43 s |
+| To its list of files, less the time spent waiting for a core | 1.03 s | 1.05 s |
+| Its processor time | 0.63 s | 0.67 s |
+| `get` of 20 MB, 9 pairs: to the first verified byte | 2.67 s | 3.17 s |
+| To `saved` | 5.83 s | 6.16 s |
+| Its processor time | 1.12 s | 1.07 s |
+| From killing the owner to a guest's next `pong`, five times | | 0.92 to 1.03 s |
+
+The two sets differ in opposite directions, and single runs by far more, so no change is shown. It has not been judged on a quiet machine.
+
+**`verify`** of 1,000 folders of one tiny file, uncompiled and without a daemon, in seconds of processor time:
+
+| | first check | second check |
+|---|---|---|
+| Before [one way to run a request](one-way.md) | 17.8 | 11.1 |
+| With it | 22.6 | 15.0 |
+| Now | 17.0 | 10.1 |
+
+We expected fewer changes of thread to regain it all. A path now takes two jobs instead of seven, and one message instead of about four.
+By itself, on 300 folders, that gave 6.1 and 4.0 s against 7.3 and 4.1 s, where the oldest version took 4.6 and 2.9 s. The rest
+came from a profile: `as_spelled_on_disk` listed the parent of each path four times, which every version had done.
+
+**The source grew,** by 617 lines, where the plan expected it to shrink by 150. The agreement between processes has gone, as
+planned. But the plan had a takeover send the requests again, and had Python's `open` and `search` already in the API.
 The memory of sessions, a connection that carries both directions, and those requests are the difference.
 
 ## What failed

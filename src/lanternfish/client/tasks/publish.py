@@ -393,8 +393,8 @@ class PublishTask(SeedingTask):
         names = join_truncated(unserved, MAX_NAMES_SHOWN, "; ")
         return (
             f"The latest edition lists collections that are not served: {names}."
-            " It goes on naming their files. Run `lanternfish catalogue publish --keep`, and add each one's"
-            " path to serve it again, or --without PATH to withdraw it."
+            " It goes on naming their files. Run `lanternfish catalogue publish` again, and name each one's"
+            " path to serve it, or give it to --without."
         )
 
     @property
