@@ -78,10 +78,10 @@ The memory of sessions, a connection that carries both directions, and those req
   program's shares going. `system/forks.py` replaces both in the child.
 - Python's direct withdrawal was at first unknown to its own session until the next poll, so a takedown went unmentioned.
 - The control socket's threads kept each node of `verify --every` in memory for a second too long.
+- A daemon that waited for room asked for the node at each attempt, every five seconds. It now asks again only once there is room.
 
 ## Left
 
 - `catalogue.lock` stays a file, because `rekey` needs it and has no node.
-- A daemon that waits for room asks for the node every five seconds, and each time the commands must take it back.
 - Root's node has a socket that only root can reach, so the home's owner waits for it.
 - `verify --every` still has its own timer, and the traffic meter still adds to its database as if it had rivals.

@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from lanternfish.cli import daemon
 from lanternfish.client.events import FixityCheckLogged
 from lanternfish.client.limits import Limits
 from lanternfish.daemon import commands
@@ -97,6 +98,24 @@ def test_two_sessions_cannot_begin_to_seed_in_both_ways(tmp_path, join):
     join().open(commands.RunTransfers([ShareRequest(str(put(tmp_path / "maps", {"sheet": b"sheet"})))]))
     with pytest.raises(Refused, match="hidden shares"):
         join().open(download(tmp_path, seed=True, public=True))
+
+
+@pytest.mark.parametrize("garbage", [{}, {"op": "read", "stream": 1}, []])
+def test_a_malformed_message_ends_only_its_own_session(join, garbage):
+    owner, guest = join(), join()
+    guest._send(garbage)
+    with pytest.raises(Refused, match="request failed"):
+        guest.send_request(DescribeHome())
+    assert owner.send_request(DescribeHome())["confirmed"]
+
+
+def test_a_daemon_that_waits_for_room_leaves_the_node_to_the_commands(tmp_path, node, monkeypatch):
+    monkeypatch.setattr(Home, "is_disk_full", lambda _: True)
+    monkeypatch.setattr(daemon, "is_waiting_daemon", lambda: True)
+    runner = node.runner
+    with pytest.raises(Refused, match="full"), daemon._taking_node(Home(tmp_path / "home"), print):
+        pass
+    assert node.send_request(DescribeHome()) and node.runner is runner
 
 
 def test_a_call_that_arrives_as_the_loop_ends_leaves_no_coroutine_to_warn_of(tmp_path):

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from lanternfish import system
-from lanternfish.cli.full_disk import show_if_there_is_room, waits_for_room
+from lanternfish.cli.full_disk import is_waiting_daemon, show_if_there_is_room, waits_for_room
 from lanternfish.cli.options import CommonOptions, common, configurable_option, limits
 from lanternfish.cli.output import (
     describe_partial_copy,
@@ -32,6 +32,7 @@ from lanternfish.runtime.control_socket import (
     daemon_socket_path,
     node_socket_path,
 )
+from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE
 from lanternfish.runtime.units import format_duration, format_size
 
 if TYPE_CHECKING:
@@ -126,6 +127,8 @@ def _taking_node(home: Home, show: Callable[[Event, float], object]) -> Iterator
     with home.lock_role("daemon", LOCK_PATIENCE_S), contextlib.ExitStack() as locked:
         points, tell_at = dict[str, list[str]](), time.monotonic() + NODE_SILENT_AFTER_S
         while not (unlock := home.lock_for_node()):
+            if is_waiting_daemon() and home.is_disk_full():  # Each attempt would interrupt the commands.
+                raise Refused(HOME_DISK_FULL_CAUSE, "full_disk")
             with contextlib.suppress(OSError, Refused):
                 points |= call_api_method(node_socket_path(home), "stop", timeout=NODE_SILENT_AFTER_S / 2)
             if time.monotonic() > tell_at:

@@ -118,6 +118,10 @@ class PatientOutput:
         )
 
 
+def is_waiting_daemon() -> bool:
+    return _END_WAIT in click.get_current_context().meta
+
+
 def note_that_node_has_started() -> None:
     """From now on an error ends the command, which its user may already have told to stop."""
     if context := click.get_current_context(silent=True):

@@ -8,10 +8,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from lanternfish.client.client import Client
 from lanternfish.client.events import WaitingEvent
 from lanternfish.client.shared_node import Points, SharedNode
-from lanternfish.daemon.session import Message, Session, Terms
+from lanternfish.daemon.session import Envelope, Message, Session, Terms
 from lanternfish.directory import Network
 from lanternfish.host import Event, no_op_callback
 from lanternfish.library.library import Library
@@ -125,14 +127,16 @@ class NodeRunner:
             if not self._is_stopping:
                 begun.append(Session(self, library, terms, send))
 
-        def take(message: Message | None, now: float) -> None:
+        def take(message: Envelope | None, now: float) -> None:
             for session in () if self._is_stopping else begun:
                 session.take(message, now)
 
         library, begun = Library(self.home, can_ask=terms.can_ask), list[Session]()
         terms.restore(library)
         self.driver.call_soon_threadsafe(begin)
-        return lambda message: self.driver.call_soon_threadsafe(partial(take, message))
+        return lambda message: self.driver.call_soon_threadsafe(
+            partial(take, msgspec.convert(message, Envelope | None))
+        )
 
     def _answer(self, method: str, params: dict[str, Any]) -> Any:
         if method == "attach":
@@ -168,17 +172,15 @@ class NodeRunner:
             if message != {"memory": {}} or not conversation.is_behind:
                 conversation.send(message)
 
-        for terms in (messages := conversation.messages()):
-            try:
-                take = self.attach(Terms.from_json(terms), send)
-            except Exception as error:
-                conversation.send(refusal_of(error))
-                return
+        try:
+            take = self.attach(msgspec.convert(next(messages := conversation.messages(), None), Terms), send)
             try:
                 for message in messages:
                     take(message)
             finally:
                 take(None)
+        except Exception as error:
+            conversation.send(refusal_of(error))
 
     def _pass_on(self, report: Event, now: float) -> None:
         for client in [*self._clients]:

@@ -9,7 +9,7 @@ thus never made again, which might lift a later exclusion, and nothing is left o
 import contextlib
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
@@ -43,6 +43,15 @@ COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping", PROGRAM)
 MEMORY_DELAY_S = 0.05  # The changes of a session's transfers are gathered for this long.
 
 
+class Envelope(msgspec.Struct):
+    """The form of a caller's message."""
+
+    op: Literal["call", "open", "read", "finish", "cancel", "stop", "end"]
+    id: int = -1
+    stream: str = ""
+    request: Message | None = None
+
+
 class Terms(msgspec.Struct, kw_only=True):
     """Who asks for a session, and on what terms."""
 
@@ -55,10 +64,6 @@ class Terms(msgspec.Struct, kw_only=True):
     can_ask: bool = False
     proxy_variables: dict[str, str] = {}
     memory: Memory = {}
-
-    @classmethod
-    def from_json(cls, fields: Message) -> Self:
-        return msgspec.convert(fields, cls)
 
     def describe(self, now: float) -> dict[str, Any]:
         return {"command": self.command, "pid": self.pid, "uptime_s": round(now - self.began_at, 1)}
@@ -105,19 +110,19 @@ class Session:
         origins_in(library.home).update(terms.memory.get("origins", {}))
         self._background = self._host.spawn(self._restore_and_keep_told())
 
-    def take(self, message: Message | None, now: float) -> None:
+    def take(self, message: Envelope | None, now: float) -> None:
         self._host.now = now
         if message is None:
             self._close(now)
-        elif message["op"] == "stop":
+        elif message.op == "stop":
             self.stop(now)
-        elif message["op"] == "cancel":
-            self._abandon(message["id"])
+        elif message.op == "cancel":
+            self._abandon(message.id)
         else:
-            answer = self._answer(message["op"], message.get("stream", ""), message.get("request"))
-            self._answering[message["id"]] = self._host.spawn(answer, partial(self._reply, message["id"]))
-            if message.get("request"):
-                self._starting[message["id"]] = message.get("stream", "")
+            answer = self._answer(message.op, message.stream, message.request)
+            self._answering[message.id] = self._host.spawn(answer, partial(self._reply, message.id))
+            if message.request:
+                self._starting[message.id] = message.stream
 
     def stop(self, now: float) -> None:
         """Ends every request and all seeding. What the streams have left to say can still be read."""

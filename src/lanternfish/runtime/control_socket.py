@@ -237,11 +237,14 @@ class Conversation:
         import msgspec  # A relay has no use for it.
 
         try:
-            with contextlib.suppress(OSError):
-                while (message := self._unsent.get()) is not None:
-                    self._channel.send(_line(msgspec.to_builtins(message)))
-        finally:
+            while (message := self._unsent.get()) is not None:
+                self._channel.send(_line(msgspec.to_builtins(message)))
+        except OSError:
+            return  # The other end has gone, and its last words may be unread.
+        except BaseException:
             self.abort()
+            raise
+        self.abort()
 
 
 def _refuse_as_closed(method: str, params: dict[str, Any]) -> Any:
