@@ -103,7 +103,8 @@ def test_a_hop_keeps_ciphers_only_while_it_is_in_use_and_the_table_has_room(monk
     bed.say(attempt := bed.build(), b"word")
     hops = [hop for machine in bed.machines for hop in machine.node.circuit_table._admission.hops]
     assert attempt.cells == [b"word"] and len(hops) == 3
-    halves = [half for hop in hops for half in (hop._opener, hop._sealer)]
+    halves = [half for hop in hops[1:] for half in (hop._opener, hop._sealer)]
+    assert not (hops[0]._opener or hops[0]._sealer)
     assert set(map(holds_cipher, halves)) == {not is_crowded}
     bed.sim.run(2 * circuit_table.IDLE_CIRCUIT_SWEEP_INTERVAL_S)
     assert not any(map(holds_cipher, halves))

@@ -21,6 +21,7 @@ from lanternfish.onion.layers import (
 )
 from lanternfish.onion.outbound import OutboundCircuit, destroy_cell_copy_count
 from lanternfish.wire.buffers import copy_part
+from lanternfish.wire.sizes import ONION_LAYERS
 
 # A CREATE cell and its reply cross six lossy links. Waiting a round trip to detect a loss would double the
 # build time, so the originator sends further copies before any reply is due. journal/circuit-building.md has
@@ -123,9 +124,9 @@ class Circuit:
         # The callback given to `confirm_to_last_hop`. It is set only until the last hop's PONG arrives.
         self._on_confirmed: Callable[[bytes, float], object] | None = None
         self._handshake: OriginatorHandshake | None = OriginatorHandshake(path, request, host.random, padded)
-        self._sealers: list[CellEncryptor] = []  # Ordered from the last hop to the guard.
-        self._openers: list[CellDecryptor] = []  # Ordered from the guard to the last hop.
-        self._size = onion_layer_size(len(path) - 1)
+        self._sealers: list[CellEncryptor] = []  # The innermost layer comes first.
+        self._openers: list[CellDecryptor] = []  # The outermost layer comes first.
+        self._size = onion_layer_size(min(len(path), ONION_LAYERS) - 1)
         self._started_at = self._heard_at = self._sent_at = now
         self._ping_after_s = CIRCUIT_KEEPALIVE_S
         self._unanswered_pings = 0  # Reset whenever a cell arrives from the last hop.
@@ -163,7 +164,7 @@ class Circuit:
     @property
     def loads_beyond_guard(self) -> list[int]:
         """The latest classes of load of the middle and the last hop. A circuit of one hop has none."""
-        return [opener.note for opener in self._openers[-2:]] if len(self.path) > 1 else []
+        return [opener.note for opener in self._openers] if len(self.path) > 1 else []
 
     def defer(self, deference: int) -> None:
         """Asks the relays, with every later cell, to give this circuit less weight. See `layers.py`."""
@@ -256,9 +257,10 @@ class Circuit:
 
     def _open(self, reports: list[HopReport], now: float) -> None:
         self._handshake = None
-        self._sealers = [CellEncryptor(report.keys.send, has_notes=True) for report in reversed(reports)]
-        self._openers = [CellDecryptor(report.keys.receive, has_notes=True) for report in reports]
-        for opener, report in zip(self._openers, reports, strict=True):
+        layered = reports[-ONION_LAYERS:]
+        self._sealers = [CellEncryptor(report.keys.send, has_notes=True) for report in reversed(layered)]
+        self._openers = [CellDecryptor(report.keys.receive, has_notes=True) for report in layered]
+        for opener, report in zip(self._openers, layered, strict=True):
             opener.note = report.load
         # The round-trip time is estimated from the hops' reports. The measured build time includes link
         # handshakes and retransmissions, so it serves only as an upper bound.

@@ -1,4 +1,4 @@
-"""The layout of a DATA cell: a command and a payload, inside one layer of encryption for each hop."""
+"""The layout of a DATA cell: a command and a payload, inside a layer for each hop after the guard."""
 
 import math
 

@@ -9,6 +9,7 @@ cdef double CELLS_BEFORE_DEFERENCE, MAX_LEAD_CELLS, MIN_DEFERRING_RATE
 
 cdef class Hop:
     cdef public object closed, _answer, _charged_repeats, _circuit_id, _free_repeats, _link, _proposed, _table
+    cdef public bint _is_open_guard
     cdef public double heard_at, _counted_at, _lead_cells
     cdef public Py_ssize_t _asked_deference, _cells, _deference, _size
     cdef public FlowQueue _flow_queue

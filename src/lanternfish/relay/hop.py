@@ -23,7 +23,7 @@ from lanternfish.onion.layers import (
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT, SILENT_CIRCUIT_DESTROY_COPIES
 from lanternfish.relay.closed_hops import ClosedHops
 from lanternfish.relay.load import LoadMeter
-from lanternfish.wire.sizes import ONION_LAYER_OVERHEAD
+from lanternfish.wire.sizes import ONION_LAYER_OVERHEAD, ONION_LAYERS
 
 # A relay keeps its CREATED answer for this long, which is longer than any originator retransmits its CREATE.
 CREATED_RETENTION_S = 12.0
@@ -69,6 +69,7 @@ class Hop:
         "_deference",
         "_flow_queue",
         "_free_repeats",
+        "_is_open_guard",
         "_lead_cells",
         "_link",
         "_opener",
@@ -106,6 +107,8 @@ class Hop:
         # The ciphers for this relay's onion layer, which exist only while the circuit is open.
         self._opener: CellDecryptor | None = None
         self._sealer: CellEncryptor | None = None
+        # A guard has no ciphers, because its link to the originator already seals each cell.
+        self._is_open_guard = False
         link.circuits[circuit_id] = self
 
     def charge_to(self, user: Hashable) -> None:
@@ -114,7 +117,9 @@ class Hop:
 
     def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         if kind is DATA_CELL_KIND:
-            inner = self._opener.open(body, 0, self._size) if self._opener is not None else None
+            inner = body if self._is_open_guard else None
+            if self._opener is not None:
+                inner = self._opener.open(body, 0, self._size)
             if inner is None:
                 self._table.host.drops["layer forged or replayed"] += 1
                 return
@@ -137,6 +142,9 @@ class Hop:
             self._count_cell(now)
             sealed = self._sealer.seal(inner[: self._size - ONION_LAYER_OVERHEAD])
             self._flow_queue.push(DATA_CELL_KIND, sealed, now)
+        elif self._is_open_guard:
+            self._count_cell(now)
+            self._flow_queue.push(DATA_CELL_KIND, inner, now)
 
     def keep_ciphers(self, keeps: bool) -> None:
         """Chooses between keeping the layer's two ciphers, and creating one for every cell."""
@@ -153,7 +161,7 @@ class Hop:
         quiet = now - self.heard_at
         if quiet > CREATED_RETENTION_S:
             self._answer = None
-            if self._sealer is None or quiet > CIRCUIT_IDLE_TIMEOUT_S:
+            if not (self._sealer or self._is_open_guard) or quiet > CIRCUIT_IDLE_TIMEOUT_S:
                 self.destroy(now)
         elif self._sealer and self._opener and max(self._sealer.count, self._opener.number) >= CELLS_PER_KEY:
             self.destroy(now)
@@ -161,7 +169,7 @@ class Hop:
     def destroy(self, now: float, tell_previous: bool = True) -> None:
         if self.closed:
             return
-        self.closed = True
+        self.closed, self._is_open_guard = True, False
         self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
@@ -183,9 +191,10 @@ class Hop:
         assert self._proposed is not None
         load = self._table.load.load_class(now)
         keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random, load)
+        self._is_open_guard = verdict is HopVerdict.ACCEPTED and self._proposed.depth == ONION_LAYERS
         self._proposed = None
         self._free_repeats = FREE_REPEATS_AFTER_ANSWER
-        if verdict is HopVerdict.ACCEPTED:
+        if verdict is HopVerdict.ACCEPTED and not self._is_open_guard:
             self._opener = CellDecryptor(keys.receive, has_notes=True)
             self._sealer = CellEncryptor(keys.send, has_notes=True)
             self._sealer.note = load

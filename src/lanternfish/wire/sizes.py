@@ -15,10 +15,12 @@ CELL_SIZE = MTU - 40 - 8
 CELL_BODY_SIZE = CELL_SIZE - (4 + NONCE_COUNTER_SIZE + AEAD_TAG_SIZE) - 8
 
 HOPS_PER_CIRCUIT = 3
+# Only the hops after the guard have an onion layer. The link to the guard already is one.
+ONION_LAYERS = HOPS_PER_CIRCUIT - 1
 ONION_LAYER_OVERHEAD = NONCE_COUNTER_SIZE + AEAD_TAG_SIZE  # The overhead of one layer of onion encryption.
 
 # The payload that a user and the last hop of its circuit exchange, after the onion layers and a command byte.
-CIRCUIT_PAYLOAD_SIZE = CELL_BODY_SIZE - HOPS_PER_CIRCUIT * ONION_LAYER_OVERHEAD - 1
+CIRCUIT_PAYLOAD_SIZE = CELL_BODY_SIZE - ONION_LAYERS * ONION_LAYER_OVERHEAD - 1
 
 # The message that the transport carries from seeder to downloader, after end-to-end encryption and a 4-byte
 # frame header.

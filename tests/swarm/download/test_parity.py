@@ -29,7 +29,7 @@ def test_the_vector_of_the_protocol():
     parcel = bytes(n % 251 for n in range(3000))
     assert (
         hashlib.sha256(b"".join(parity.compute_parity_chunks(parcel))).hexdigest()[:32]
-        == "674aa2177bb317bed888f8565fd2d94a"
+        == "8913d3b05c062fa34bfefdd48007b51f"
     )
 
 
