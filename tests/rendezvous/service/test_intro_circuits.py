@@ -1,7 +1,8 @@
-"""A seeder's introduction circuits follow changes in the relay list."""
+"""A seeder's introduction circuits follow changes in the relay list, and are pinged sparingly."""
 
 from lab.rigs.rendezvous import Downloader, Seeder, machine_of
 from lab.world import World
+from lanternfish.onion import CloseReason
 
 
 def test_an_introduction_circuit_leaves_a_lane_whose_relays_have_become_one_family():
@@ -22,3 +23,15 @@ def test_an_introduction_circuit_leaves_a_lane_whose_relays_have_become_one_fami
     world.sim.run(10)
     assert all(each.is_open and [relay.id for relay in each.circuit.path[:2]] != lane for each in members)
     Downloader(world).search().reach(offer.key)
+
+
+def test_only_one_circuit_is_pinged_often_until_any_of_them_fails():
+    world = World(1, relays=14)
+    world.settle()
+    members = Seeder(world).offer()._intro_circuits._members
+    world.sim.run_until(lambda: all(each.is_open for each in members))
+    assert [each.circuit._ping_after_s for each in members] == [5, 15, 15]
+    members[0].circuit.abort(CloseReason.SILENT, world.sim.now)
+    assert [each.circuit._ping_after_s for each in members[1:]] == [5, 5]
+    world.sim.run_until(lambda: members[0].is_open)
+    assert [each.circuit._ping_after_s for each in members] == [5, 15, 15]

@@ -23,7 +23,9 @@ from lanternfish.rendezvous.messages import (
 )
 from lanternfish.wire import Malformed, Reader
 
-INTRO_CIRCUIT_PING_INTERVAL_S = 5.0
+# One circuit of a set is pinged at the first interval, which finds an outage. While all are open, the others
+# are pinged at the second, since a download needs only one of them.
+INTRO_CIRCUIT_PING_INTERVAL_S, SPARE_INTRO_CIRCUIT_PING_INTERVAL_S = 5.0, 15.0
 # A broken circuit is first rebuilt to the same introduction point, because changing the point requires
 # announcing a new descriptor.
 MAX_ATTEMPTS_PER_INTRO_POINT = 3
@@ -141,6 +143,14 @@ class IntroCircuitSet:
     def close(self, now: float) -> None:
         for member in self._members:
             member.close(now)
+
+    def _pace_pings(self, now: float) -> None:
+        are_all_open = all(member.is_open for member in self._members)
+        for place, member in enumerate(self._members):
+            is_spare = place and are_all_open
+            interval = SPARE_INTRO_CIRCUIT_PING_INTERVAL_S if is_spare else INTRO_CIRCUIT_PING_INTERVAL_S
+            if member.circuit:
+                member.circuit.set_ping_interval(self._circuits.links.uplink.upkeep_slowdown * interval, now)
 
     def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
@@ -262,8 +272,7 @@ class _OwnIntroCircuit:
             on_cell=self._receive,
             on_close=self._on_circuit_failed,
         )
-        slowdown = owner._circuits.links.uplink.upkeep_slowdown
-        self.circuit.set_ping_interval(slowdown * INTRO_CIRCUIT_PING_INTERVAL_S, now)
+        owner._pace_pings(now)
         owner._on_change(owner, now)
 
     def _on_circuit_open(self, _reply: bytes, now: float) -> None:
@@ -277,6 +286,7 @@ class _OwnIntroCircuit:
         if self._is_displaced:
             self._is_displaced = False
             self._spread_timer.set(now + SHARED_LANE_TOLERATED_S)
+        owner._pace_pings(now)
         owner.times_became_reachable += not any(
             member.is_open for member in owner._members if member is not self
         )
@@ -315,4 +325,5 @@ class _OwnIntroCircuit:
             self._owner._circuits.paths.on_failure_beyond_guard(self.circuit.path[0], now)
             self._is_displaced = True
         self.circuit = None
+        self._owner._pace_pings(now)
         self._timer.set(max(now, self._built_at + MIN_REBUILD_INTERVAL_S))
