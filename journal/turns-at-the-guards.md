@@ -81,11 +81,24 @@ Idle tickets from 80 subnets then held nobody, in four runs. Strangers who also 
 - **A floor of two places** seemed harmless. With the secret error, which admits at its peaks and evicts nobody, it let half of that crowd run.
 - **The allowance as a number of bytes for everybody** was not built. In `overload` it would be a third of all the work, done side by side.
 
+## The first arrivals
+
+The worst ratio on the budget's network had risen from 3.2 to about 6. It was always one of the first arrivals, whose ideal is short. Its first turn ended before it did, and it then let every newcomer pass for 190 s.
+
+We first let a download with under 90 s left outstay its turn. That was not enough, and a trace showed why. A download that is called at once has no ration, and the size rule left it a single connection, since a second
+would have had under 8 chunks a second. Those that had waited had three. The least size of two now outranks that limit.
+
+| `lab/budget/overload.json`, p50 / p95 / worst | seed 1 | seed 2 |
+|---|---|---|
+| as above | 1.86 / 2.70 / 6.61 | 1.97 / 2.96 / 5.64 |
+| a download that has almost finished outstays its turn | 2.09 / 2.89 / 6.33 | 1.84 / 2.65 / 2.69 |
+| and always two connections | 1.60 / 2.58 / **2.91** | |
+
+The last two rows also have [cheaper cells](waste.md#no-onion-layer-for-the-guard).
+
 ## What is left
 
 - **The smallest downloads' median is 4-5 s later,** though their p95 is halved. They open one connection, learn their size, and only then open five more.
   A flag for a small collection in the seeder's descriptor would tell them after the lookup, and spare the others their first connection.
-- **The worst ratio on the budget's network is higher,** although its last download ends sooner. On seed 1 it is the first arrival, whose ideal is short.
-  Its first turn ended before it did, and it then let every newcomer pass for 190 s. The second worst is 2.8.
 - **Guards that all lie hold a download on roomy relays** for 16 minutes. The seeders' line held only downloads that had measured themselves slow.
 - Relays are 86-90% busy, and the floor needs all of them.

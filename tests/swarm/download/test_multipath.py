@@ -187,6 +187,13 @@ def test_peers_on_thin_lines_are_not_taken_for_busy_relays(connect, peer):
     assert steer([connect(3, peer(full=True)) for _ in range(10)]).size > 10
 
 
+def test_any_number_of_full_mirrors_adds_as_many_connections_as_one(connect, peer):
+    one, many = (
+        steer([connect(3, peer(full=n < full, public=True)) for n in range(10)]).size for full in (1, 10)
+    )
+    assert one == many < 10
+
+
 def test_a_moments_fall_does_not_lower_what_is_expected_of_new_connections(connect):
     working = [connect(100) for _ in range(6)]
     multipath = steer(working)

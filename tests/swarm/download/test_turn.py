@@ -12,7 +12,7 @@ from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
 from lanternfish.onion.turns import MAX_TURN_WAIT_S, TICKET_LIFETIME_S, TURN_S, Ticket
 from lanternfish.relay.turns import GuardLine
-from lanternfish.swarm.download.turn import STALLED_AFTER_S, TURN_CONNECTIONS
+from lanternfish.swarm.download.turn import OVERSTAY_S, STALLED_AFTER_S, TURN_CONNECTIONS, Turn
 from tests.swarm.hostile_seeders import Hostile
 
 BOOK = Original.make("book", [1_500_000])
@@ -206,6 +206,19 @@ def test_a_fast_download_goes_on_when_its_turn_ends(guards, monkeypatch):
     guards.usual_s = 240
     world.sim.run_until(lambda: reader.saved_at, 60, step=1)
     assert not turns_awaited(reader) and len({serial for *_, serial in guards.asked}) == 2
+
+
+@pytest.mark.parametrize("time_left_s", [OVERSTAY_S - 1, OVERSTAY_S + 1])
+@pytest.mark.parametrize("has_had_turn", [False, True])
+def test_only_a_download_that_has_almost_finished_outstays_its_turn(has_had_turn, time_left_s):
+    ticket = Mock(**{"awaits_answers.return_value": False, "take_from_allowance.return_value": False})
+    table = Mock(parcels_left=5, throttle=Mock(rate=None), picker=Mock(preferred=0))
+    pool = Mock(connections=[], **{"is_limited_at_an_end.return_value": False})
+    pool.multipath = Mock(ration=None, time_left_s=time_left_s, tuning=Mock(max_size=24))
+    turn = Turn(ticket, table, no_op_callback, 0)
+    for ticket.is_in_line in not has_had_turn, True:
+        ration = turn.ration(pool, True, 1)
+    assert ration == TURN_CONNECTIONS * (has_had_turn and time_left_s < OVERSTAY_S)
 
 
 def test_a_download_that_its_seeder_limits_gives_its_place_up():

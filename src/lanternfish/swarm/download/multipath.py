@@ -52,9 +52,8 @@ def target_claim(tuning: MultipathParameters, rate: float, chunks_left: int, age
 def target_connection_count(
     tuning: MultipathParameters, rate: float, chunks_left: int, age_s: float = 0
 ) -> float:
-    size = target_claim(tuning, rate, chunks_left, age_s)
-    size = max(size, tuning.min_size, rate / tuning.max_connection_rate)
-    return min(size, rate / tuning.min_connection_rate)
+    size = min(target_claim(tuning, rate, chunks_left, age_s), rate / tuning.min_connection_rate)
+    return max(size, tuning.min_size, rate / tuning.max_connection_rate)
 
 
 class MultipathController:
@@ -217,7 +216,9 @@ class MultipathController:
         peers = dict.fromkeys(connection.peer for connection in active)
         # A low rate from a peer with a saturated uplink is no sign of congested relays, so the download opens
         # connections to further peers.
-        full_peers = sum(peer.is_uplink_full(now) for peer in peers)
+        # Volunteers' mirrors are many and meant to be full, so all the public ones count as one.
+        full = [peer.descriptor.public for peer in peers if peer.is_uplink_full(now)]
+        full_peers = full.count(False) + any(full)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
         age_s = now - self._started_at
         wanted = target_connection_count(tuning, rate, chunks_left, age_s)

@@ -23,6 +23,8 @@ TURN_CONNECTIONS = 3  # With fewer, the places gather on the slowest paths.
 THRIFTY_CHUNKS_PER_S, PARCELS_PER_CONNECTION = 16.0, 2
 # Only after so long without data is the ration lifted. In a crowd, a search for seeders would feed the stall.
 STALLED_AFTER_S = 90.0
+# A download with less time left than this when its turn ends goes on, since the next may be minutes away.
+OVERSTAY_S = TURN_S / 2
 
 
 class Turn:
@@ -32,7 +34,7 @@ class Turn:
         self._ticket = ticket
         self._table = table
         self._on_news = on_news
-        self._is_waiting = False
+        self._is_waiting = self._has_had_turn = False
         self._covered_parcels = 0  # Those that were paid for from the allowance, and have not arrived yet.
         self._free_until = -math.inf
         self._received, self._moved_at = 0, now
@@ -79,11 +81,13 @@ class Turn:
         ticket.hold(self._on_news, now)
         if ticket.awaits_answers(now):
             return multipath.ration if pool.connections else 1
+        self._has_had_turn |= has_manifest and not ticket.is_in_line
         if not ticket.is_crowded or (
             pool.connections and multipath.has_measured and multipath.relays_have_room
         ):
             return None
-        if not ticket.is_in_line or (not has_manifest and self._table.first_piece_parcel > 1):
+        is_finishing = self._has_had_turn and multipath.time_left_s < OVERSTAY_S
+        if not ticket.is_in_line or is_finishing or (not has_manifest and self._table.first_piece_parcel > 1):
             earned = int(sum(c.rate for c in pool.connections if c.has_measured_rate) / THRIFTY_CHUNKS_PER_S)
             affordable = min(earned, left // PARCELS_PER_CONNECTION, multipath.tuning.max_size)
             return max(TURN_CONNECTIONS, affordable, min(multipath.ration or 0, earned + 1))
