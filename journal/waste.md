@@ -64,6 +64,51 @@ and each success reveals part of the authentication key. The originator already 
 
 A downloader opens three layers, so it would spend 6 µs more on each chunk, where 700 Mbit/s allows 13 in all. Every node would also have to upgrade at once. We kept the full tags.
 
+## No onion layer for the guard
+
+A cell between a user and its guard was sealed twice for the same two parties: by the link, and by the guard's layer. The link has a tag, a counter and a replay window, authenticates the guard, and has the
+stronger handshake. That hop is also the only one at which a cell has all its layers, so it set the size of a chunk. Without the guard's layer, a chunk has 1,130 bytes instead of 1,110, which is **1.8% for every
+download.** Users and guards each save one of their calls to the cipher, and a guard keeps no ciphers for a circuit.
+
+Whatever a hostile guard alters or replays still dies at the middle, and what a hostile middle sends back still ends the circuit. One thing is lost: a thief of a guard's long-term key, who can also intercept
+its links, could not open that layer without the onion key. But the link showed it the circuits and their timing anyway, and beneath the layer was only the middle's.
+
+## A long download
+
+    LANTERNFISH_PURE=1 python -m lab.experiments.cell_ledger long-haul --seconds 30 70
+
+**The roofline.** A cell of 1,260 bytes carries 1,130, and five relays that each lose 3% send 5.48 cells for one that arrives. That makes 6.11 relayed bytes for a hidden seeder, and 3.56 for a public one.
+`long-haul` has seven downloads at about 30 chunks a second on each connection, as on real machines. Each column is one run of seed 1, and has the larger chunk.
+
+| percent of the cells that relays sent | before | acknowledgements for 64 cells or 2.5 s | for 80 or 4 s | what we kept, and fewer pings on links |
+|---|---|---|---|---|
+| useful chunks | 85.3 | 84.7 | 83.6 | 86.3 |
+| lost on a link | 8.3 | 8.4 | 8.4 | 8.3 |
+| acknowledgements: regular; all others | 2.5; 0.6 | 1.5; 0.7 | 1.5; 0.8 | 2.6; 0.6 |
+| links' pings and their answers | 0.8 | 1.7 | 2.1 | 0.4 |
+| duplicates | 0.6 | 0.9 | 1.1 | 0.4 |
+| dropped in queues, or for closed circuits | 0.1 | 0.4 | 0.7 | 0.0 |
+| building, closing and pinging circuits; lookups | 1.1 | 1.1 | 1.2 | 1.0 |
+| grants; the lab's hurried directories | 0.2; 0.4 | 0.2; 0.4 | 0.2; 0.4 | 0.2; 0.4 |
+| **relayed bytes for each useful one** | **6.44** | 6.45 | 6.49 | **6.34** |
+| Mbit/s | 9.9 | 9.7 | 9.4 | 10.0 |
+
+So a long download is 6% above its floor, and half of that is acknowledgements. **Fewer of them lost for a second time,** and now we know why. A link that sends 64 cells and hears nothing pings for a delay report, so
+each acknowledgement that was saved came back as a ping and its answer. Cancellations also waited longer, and senders saw full queues later. `lab/experiments/wider_acks.patch` has it.
+
+That patch also lets a relay skip such pings while other links bring reports, which saved 0.4%. **We took that back:** two lying neighbours of three could then keep the honest one from being asked, and
+`test_two_relays_of_three_cannot_deepen_a_real_cut` failed. Sparing the reports of stragglers while pieces flow saved 0.1%, and is not worth a rule.
+
+These are kept:
+
+| | measured by | before | after |
+|---|---|---|---|
+| A connection that is being replaced keeps the requests that its seeder will serve before the next acknowledgement. | `long-haul`, duplicates | 0.47-0.67% | 0.39% |
+| A seeder pings one introduction circuit every 5 s, and the other two every 15 s, until any fails. | pings of circuits: `overload`; `small-day` | 1.6%; 0.9% | 0.9%; 0.6% |
+| On full relays, the endgame moves only requests that are not yet on their way, four or more at a time. | useful chunks on `overload`; duplicates at the end on `small-day` | 77.4%; 2.2% | 78.0%; 1.7% |
+
+No redundant requests at all at the end of a turn gained nothing further.
+
 ## A short download
 
 Days with many small downloads cost 6.5-7 relayed bytes for each verified one. A hidden seeder's floor is 6.22, of which 0.54 is loss on links. We expected one or two large items in the start and the end.

@@ -1,12 +1,13 @@
 """Plays a workload in the simulator, and says what each cell that the relays sent was for.
 
     LANTERNFISH_PURE=1 python -m lab.experiments.cell_ledger small-day --seed 1
-    LANTERNFISH_PURE=1 python -m lab.experiments.cell_ledger small-day --off hurry
+    LANTERNFISH_PURE=1 python -m lab.experiments.cell_ledger long-haul --seconds 30 90 --off hurry
 
 A cell gets a label where it is made, which follows it from hop to hop. A label is lost where a timer holds
 the cell, as on a levelled circuit, and such chunks count as "not followed". journal/waste.md has the results.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partialmethod
@@ -14,11 +15,12 @@ from functools import partialmethod
 import pytest
 
 from lab.experiments.rules_off import load, switch_off
+from lab.internet import MBIT
 from lab.options import new_parser
 from lab.rehearsal import Rehearsal
 from lab.simulator import Machine
 from lab.workload import Cast
-from lanternfish.link import CellKind
+from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.link.cell import CELL_KIND_SHIFT
 from lanternfish.link.encrypted.link import LoopbackLink
 from lanternfish.link.encrypted.sealed import SealedLink
@@ -29,10 +31,12 @@ from lanternfish.swarm.download.connection_pool import ConnectionPool
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.transport.receiver import Receiver
 from lanternfish.transport.sender import Sender
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 FIRST_PIECE_CHUNKS = 500
 
-cells: Counter[str] = Counter()
+cells: Counter[str] = Counter()  # Counted once for each relay that sends them.
+chunks: Counter[str] = Counter()
 
 
 class Label:
@@ -47,6 +51,7 @@ class Label:
 
     def __del__(self) -> None:
         cells[self.purpose] += self.hops
+        chunks[self.purpose] += self.is_content
 
 
 class Labelled(bytes):
@@ -76,13 +81,18 @@ def label_cells_where_made() -> None:
     for owner, name, purpose in (
         (Sender, "_transmit", "content"),
         (Sender, "_control", "answers to acknowledgements"),
-        (Receiver, "next_payload", "acknowledgements"),
     ):
 
         @wraps(owner, name)
         def make(self, original, *arguments, purpose=purpose):
             Current.making = purpose
             return original(self, *arguments)
+
+    @wraps(Receiver, "next_payload")
+    def acknowledge(self, original, now):
+        timing = "regular" if self._unreported >= self._every else "early" if self._unreported else "idle"
+        Current.making = f"acknowledgements: {'copies' if self._runs else timing}"
+        return original(self, now)
 
     @wraps(Circuit, "_add_layers")
     def wrap(self, original, command, payload, now):
@@ -154,6 +164,7 @@ if __name__ == "__main__":
     parser = new_parser(__doc__)
     parser.add_argument("workload")
     parser.add_argument("--off", default="none", help="rules to switch off, with + between")
+    parser.add_argument("--seconds", type=float, nargs=2, default=(0, math.inf), help="the span to count")
     options = parser.parse_args()
     switch_off(options.off, pytest.MonkeyPatch())
     label_cells_where_made()
@@ -161,7 +172,14 @@ if __name__ == "__main__":
     judge_chunks()
     rehearsal = Rehearsal(Cast(load(options.workload), options.seed), kind=Machine)
     Current.relays = tuple(rehearsal.machines[relay] for relay in rehearsal.cast.of("relay"))
-    rehearsal.play()
+    start_s, end_s = options.seconds
+    rehearsal.play(start_s)
+    cells.clear()
+    chunks.clear()
+    rehearsal.play(end_s - start_s)
     for purpose, count in cells.most_common():
         print(f"{count / cells.total():7.2%}  {purpose}")
+    cost = cells.total() * CELL_WIRE_BYTES / (chunks["useful"] * CHUNK_SIZE)
+    mbit = chunks["useful"] * CHUNK_SIZE / MBIT / (rehearsal.now - start_s)
+    print(f"{cost:.3f} relayed bytes for each useful one, at {mbit:.2f} Mbit/s")
     print(rehearsal.figures())

@@ -83,7 +83,10 @@ RULES: dict[str, Switch] = {
     "rarities": edit(SCHEDULER, "RequestScheduler._work_for", "has & ~picker.in_swarm", "0"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
     "help": edit(
-        ENDGAME, "rebalance_endgame_requests", "_steal_work(table, connection, slowest, now)", "pass"
+        ENDGAME,
+        "rebalance_endgame_requests",
+        "_steal_work(table, connection, slowest, relays_have_room, now)",
+        "pass",
     ),
     "insurance": edit(
         ENDGAME,

@@ -79,9 +79,11 @@ def test_a_download_that_takes_turns_reports_only_its_last_losses_early(connect,
 def test_a_draining_connection_gives_back_what_is_not_yet_on_its_way(connect):
     _, scheduler = wanting(100)
     scheduler.assign([connection := connect(30)], NOW)
+    before = connection.outstanding
     connection.apply_signal(ConnectionSignal.SURPLUS, NOW)
     scheduler.assign([connection], NOW)
-    assert 30 < connection.outstanding < 50
+    # A round trip brings 30 chunks, and the cancellation waits for an acknowledgement, which takes 32.
+    assert 30 + 32 < connection.outstanding < min(before, 50 + 32)
 
 
 def test_a_first_connection_is_asked_for_one_flight_until_it_has_shown_its_pace(connect):
@@ -181,6 +183,16 @@ def test_at_the_end_a_fast_connection_takes_over_a_slow_ones_backlog(connect):
     slow.rate = 20
     scheduler.assign([slow, fast := connect(100)], NOW + 1)
     assert fast.outstanding > 2 * slow.outstanding
+
+
+@pytest.mark.parametrize("relays_have_room", [True, False])
+def test_full_relays_are_not_asked_again_for_what_a_slow_connection_has_on_its_way(connect, relays_have_room):
+    _, scheduler = wanting(1, chunks=60)
+    scheduler.relays_have_room = relays_have_room
+    scheduler.assign([slow := connect(100)], NOW)
+    slow.rate = 20
+    scheduler.assign([slow, connect(100)], NOW + 1)
+    assert (slow.outstanding < 40) == relays_have_room and slow.outstanding < 60
 
 
 def test_the_very_last_chunks_are_asked_of_several_connections(connect):

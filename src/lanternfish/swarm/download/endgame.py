@@ -42,6 +42,8 @@ MAX_URGENT_PARCELS = 3
 # fraction of the guess. If it could take none, it could never prove itself while a malicious peer held all
 # the remaining requests.
 STALLED_RATE_FRACTION = 0.125
+# On full relays, requests move only in batches, and only if the seeder will hear of it before it sends them.
+MIN_MOVED_CHUNKS, CANCELLATION_WAIT_S = 4, 1.0
 # The fraction that counts as most of a parcel. It is over a half, so that a parcel cannot move back and forth
 # between two connections.
 PARCEL_MAJORITY_FRACTION = 0.6
@@ -54,7 +56,7 @@ def rebalance_endgame_requests(
     for connection in connections:
         slowest = max(connections, key=DownloadConnection.time_to_finish_s)
         if connection.is_past_slow_start or STALLED_RATE_FRACTION * connection.rate > slowest.rate:
-            _steal_work(table, connection, slowest, now)
+            _steal_work(table, connection, slowest, relays_have_room, now)
     seconds = ENDGAME_THRESHOLD_S if relays_have_room else CROWDED_ENDGAME_THRESHOLD_S
     lacking = sum(partial_piece.lacking for partial_piece in table.open.values())
     if lacking <= ENDGAME_THRESHOLD_CHUNKS + seconds * sum(connection.rate for connection in connections):
@@ -153,7 +155,11 @@ def _request_redundant_chunks(
 
 
 def _steal_work(
-    table: RequestTable, connection: DownloadConnection, slowest: DownloadConnection, now: float
+    table: RequestTable,
+    connection: DownloadConnection,
+    slowest: DownloadConnection,
+    relays_have_room: bool,
+    now: float,
 ) -> None:
     """Moves the slowest connection's last requests to `connection`, as far as they would arrive sooner."""
     for number, chunks in reversed(list(slowest.asked.items())):
@@ -173,6 +179,9 @@ def _steal_work(
             if not is_untouched or turns.get(connection.peer):
                 continue
             count = chunks.bit_count() * (count > PARCEL_MAJORITY_FRACTION * chunks.bit_count())
+        elif not relays_have_room:
+            unsent = slowest.outstanding - slowest.rate * (slowest.receiver.rtt + CANCELLATION_WAIT_S)
+            count = min(count, unsent) * (min(count, unsent) >= MIN_MOVED_CHUNKS)
         count = int(min(count, connection.max_outstanding_chunks - connection.outstanding))
         if count < 1:
             return

@@ -150,9 +150,8 @@ class RequestScheduler:
             + connection.rate * REQUEST_BATCH_TIME_S
         )
         if not connection.takes_requests:  # It keeps what will have been sent before a cancellation arrives.
-            depth = most = (
-                QUEUED_PIPELINE_RTTS * connection.receiver.rtt * connection.rate + CHUNKS_PER_ACK / 2
-            )
+            in_flight = QUEUED_PIPELINE_RTTS * connection.receiver.rtt * connection.rate
+            depth = most = in_flight + 2 * CHUNKS_PER_ACK
         if connection.outstanding > most:
             for number, chunks in reversed(list(connection.asked.items())):
                 if (excess := int(connection.outstanding - depth)) > 0:
