@@ -47,11 +47,11 @@ class AnthologySeeder:
         *,
         public: bool,
         may_serve: Callable[[], bool] = always,
+        is_mirrored: bool = False,
     ) -> None:
         self.manifest = anthology
-        self._start = partial(
-            user.start_seeding, self, public=public, listing=Listing(is_edition=True), may_serve=may_serve
-        )
+        listing = Listing(is_edition=True, is_mirrored=is_mirrored)
+        self._start = partial(user.start_seeding, self, public=public, listing=listing, may_serve=may_serve)
         self._members: dict[int, Seeding] = {}
         self._seeding: Seeding | None = None
         for member in members:
@@ -192,7 +192,7 @@ class MirrorAnthology:
             anthology = Anthology(self._topic, ((uri, item.bytes) for uri, item in items.items()))
             self._fetcher = AnthologyFetcher(self._user, anthology)
             self._seeder = AnthologySeeder(
-                self._user, anthology, seedings, public=self._public, may_serve=self._may_serve
+                self._user, anthology, seedings, public=self._public, may_serve=self._may_serve, is_mirrored=True
             )
 
     async def prefetch(self, uri: ShareUri | None) -> tuple[WholeCollection | None, contextlib.ExitStack]:
@@ -209,7 +209,8 @@ class MirrorAnthology:
     def download_options(self, whole: WholeCollection | None) -> dict[str, Any]:
         """Returns the options for `UserNode.start_download`, for a collection that the edition lists."""
         delay_s = self._user.host.random.uniform(0, PREFETCHED_ANNOUNCEMENT_SPREAD_S) if whole else 0
-        return {"listing": Listing(self._topic, delay_s), "may_serve": self._may_serve, "in_memory": whole}
+        listing = Listing(self._topic, delay_s, is_mirrored=True)
+        return {"listing": listing, "may_serve": self._may_serve, "in_memory": whole}
 
     def serve(self, seeding: Seeding | None, now: float) -> None:
         if seeding:

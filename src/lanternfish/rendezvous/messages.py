@@ -1,5 +1,6 @@
 """The messages between a user and the services at a circuit's last hop (docs/protocol.md, section 5)."""
 
+import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -102,6 +103,11 @@ def act_when_confirmed(
         return action(now)
     circuit_end.on_confirmed = action
     return b""
+
+
+def shared_claim(position: bytes, sealed: bytes) -> bytes:
+    """Returns the claim of a slot that anybody may renew, and whose content nobody can change."""
+    return hashlib.sha256(b"lanternfish shared slot" + position + sealed).digest()[:CLAIM_SECRET_SIZE]
 
 
 def last_hop_failed(circuit: Circuit, why: CloseReason) -> bool:

@@ -88,8 +88,9 @@ class Topic:
                 return [relay] if place >= DESCRIPTOR_REPLICAS else []
         return []
 
-    def encrypt_descriptor(self, descriptor: bytes, random: Random) -> bytes:
-        nonce = random.randbytes(NONCE_SIZE)
+    def encrypt_descriptor(self, descriptor: bytes, random: Random | None) -> bytes:
+        """Without `random`, everybody gets the same bytes for the same descriptor."""
+        nonce = random.randbytes(NONCE_SIZE) if random else derive_key(self._key, descriptor, NONCE_SIZE)
         return nonce + AESGCM(self._key).encrypt(nonce, descriptor, None)
 
     def decrypt_descriptor(self, sealed: bytes) -> bytes:

@@ -7,20 +7,16 @@ import heapq
 import math
 from collections.abc import Callable
 from functools import partial
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, CatalogueUri, SignedEditionPointer
 from lanternfish.client.task import close_on_exit
-from lanternfish.crypto import derive_key
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
 from lanternfish.node.line_watch import LineWatch
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Ending, QuorumLookup
-from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
-
-# The name under which the secret is stored. Existing homes depend on this exact string.
-ANNOUNCER_SECRET_NAME = "herald secret"
+from lanternfish.rendezvous.service import Announcer, SharedRecord
 
 # After the first ring relay has answered a lookup for a pointer, the other relays are given this long to
 # answer too, because the first may be out of date or dishonest.
@@ -171,8 +167,7 @@ async def ask_ring(
 class CataloguePointerAnnouncer:
     """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
 
-    The announcements go through guards on the seeding side. A node has two slots for each catalogue: one for
-    the edition that it serves, and one for a newer edition that it has only heard of ("hearsay"). A
+    The announcements go through guards on the seeding side. All who announce one pointer share one slot. A
     publisher's pointer is `findable` only once so many relays hold it that no quorum can miss it.
     """
 
@@ -183,21 +178,16 @@ class CataloguePointerAnnouncer:
         now: float,
         on_findable: Callable[[float], object],
         *,
-        role: Literal["publisher", "mirror", "hearsay"] = "publisher",
+        is_publisher: bool = True,
     ) -> None:
         self.findable = False
         self._host, self._began_at = user.host, now
         self._directory_client = user.directory_client
         self._on_findable = on_findable
         announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
-        slot = pointer.key + b"hearsay" * (role == "hearsay")
-        secret = derive_key(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), slot)
         topic = CatalogueUri(pointer.key).announcement_uri
-        self._published = PublishedDescriptor(
-            announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
-        )
-        self._published.needs_every_replica = role == "publisher"
-        self._published.publish(pointer, now)
+        self._published = SharedRecord(announcer, topic, pointer, self._on_stored, now)
+        self._published.needs_every_replica = is_publisher
         self._directory_client.listeners.append(self._published.reassign_ring_relays)
 
     @property

@@ -38,6 +38,7 @@ from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY, UserNode
+from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     STAGING_FOLDER,
@@ -424,7 +425,7 @@ class CatalogueMirror:
         if self._has_private_file(copy.manifest):
             return False
         seeding = self._user.start_seeding(
-            copy, host.now, public=self.public, may_serve=self._permit.may_serve
+            copy, host.now, public=self.public, listing=MIRRORED, may_serve=self._permit.may_serve
         )
         with close_on_exit(host, seeding):
             self._anthology.serve(seeding, host.now)

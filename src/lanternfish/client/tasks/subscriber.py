@@ -44,6 +44,7 @@ from lanternfish.library.subscriptions import (
     holding_whole_editions,
 )
 from lanternfish.node.user import UserNode
+from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
@@ -311,7 +312,7 @@ class CatalogueSubscriber:
         host = self._host
         while pointer := await self.news.wait_until(unserved):
             announcer = CataloguePointerAnnouncer(
-                self._user, pointer, host.now, no_op_callback, role="hearsay"
+                self._user, pointer, host.now, no_op_callback, is_publisher=False
             )
             with close_on_exit(host, announcer):
                 await self.news.wait_until(lambda: unserved() != pointer)
@@ -359,6 +360,7 @@ class CatalogueSubscriber:
                     self._job_queue,
                     seed=self._seed,
                     public=self._public,
+                    listing=MIRRORED,
                     background=self._seed,  # Only a mirror seeds editions, and nobody waits for its updates.
                 ) as fetching:
                     # An update ends with its own verdict, whereas a mirror has to report failures as it goes.
@@ -406,7 +408,7 @@ class CatalogueSubscriber:
         editions.cancel_all_except([pointer, self._requested])
         host = self._host
         announcer = CataloguePointerAnnouncer(
-            self._user, pointer, host.now, self._on_announced, role="mirror"
+            self._user, pointer, host.now, self._on_announced, is_publisher=False
         )
         return close_on_exit(host, announcer)
 
@@ -423,7 +425,7 @@ class CatalogueSubscriber:
         source = await host.await_blocking_job(self._job_queue, load)
         if source and source.manifest.uri == uri:
             await self._remember(None)
-            seeding = self._user.start_seeding(source, host.now, public=self._public)
+            seeding = self._user.start_seeding(source, host.now, public=self._public, listing=MIRRORED)
             seeding.is_reported = False
             with close_on_exit(host, seeding), self._announcing(pointer, seeding, editions):
                 await wait_until_writable(host, self._job_queue, partial(self._cache.open_destination, uri))

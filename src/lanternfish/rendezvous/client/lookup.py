@@ -68,7 +68,8 @@ class DescriptorLookup(Generic[DescriptorT]):
 
     # A lasting set of middles would let a ring relay follow somebody who watches a catalogue for days.
     limits_middles = False
-    needs_whole_answer = False  # Whether even a hot topic's relays are read to their end.
+    needs_whole_answer = False  # Whether even a hot topic is read at its usual replicas, and to its end.
+    hot_topic_long_pause_s = HOT_TOPIC_LONG_PAUSE_S
 
     def __init__(
         self,
@@ -210,7 +211,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         if self._should_save_traffic(now):  # Only one reader of the three is making visits.
             return CONGESTED_LOOKUP_PAUSE_S if self._is_hot(now) else LOOKUP_RETRY_PAUSE_S
         is_content = self._is_hot(now) and not self._wants_more_seeders
-        return HOT_TOPIC_LONG_PAUSE_S if is_content else HOT_TOPIC_SHORT_PAUSE_S
+        return self.hot_topic_long_pause_s if is_content else HOT_TOPIC_SHORT_PAUSE_S
 
     def _topic(self, now: float, by_local_clock: bool = False) -> Topic:
         """Returns today's topic. `by_local_clock` disregards a correction that is only provisional."""
@@ -363,7 +364,7 @@ class _RingReader:
         tries_other_day = self._rotates and lookup.wants_more_seeders and not self._by_local_clock
         self._topic = lookup._topic(now, tries_other_day)
         self._by_local_clock = self._topic != lookup._topic(now)
-        is_hot = now < self._hot_until and lookup._is_hot(now)
+        is_hot = now < self._hot_until and lookup._is_hot(now) and not lookup.needs_whole_answer
         is_due = self._rotates and lookup._needs_better_seeders() and now >= lookup._full_read_due_at
         self._is_full_read, self._at_overflow_replica = is_hot and is_due, is_hot and not is_due
         for relay in self._candidates(now):

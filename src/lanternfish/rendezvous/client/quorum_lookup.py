@@ -30,6 +30,9 @@ QUORUM_PATIENCE_S = 25.0
 LONGEST_COUNTED_PAUSE_S = 1.5 * FAST_POLL_INTERVAL_S
 # Besides the usual readers, which stay at the replicas, this many visit the relays that are still unheard.
 VISITORS = 2
+# Hundreds of watchers make a topic hot. Each of their readers then pauses for about this long between brief
+# visits, so that 99 watchers in a hundred hear of a change within 45 s.
+HOT_WATCH_PAUSE_S = 50.0
 
 # Why a lookup needs to wait no longer. Only a quorum shows that nothing was missed. Otherwise no path leads
 # to the relays that have not answered, or they have had their time.
@@ -40,6 +43,7 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
     """Watches a topic, and tells which relays have given all that they have. A refilling one never counts."""
 
     needs_whole_answer = True
+    hot_topic_long_pause_s = HOT_WATCH_PAUSE_S
 
     def __init__(
         self,

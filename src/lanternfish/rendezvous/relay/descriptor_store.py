@@ -27,6 +27,7 @@ from lanternfish.rendezvous.messages import (
     ServiceCommand,
     TopicTally,
     act_when_confirmed,
+    shared_claim,
 )
 from lanternfish.rendezvous.relay.demand import DemandCounter
 from lanternfish.rendezvous.relay.saved_slots import SavedSlot, SavedSlots
@@ -106,6 +107,19 @@ class _Slot:
 
     def current_bid(self, now: float) -> int:
         return self.bid if now < self.bid_expires_at else 0
+
+    @property
+    def is_shared(self) -> bool:
+        return self.claim == shared_claim(self.position, self.sealed)
+
+    def renew(self, lifetime_s: float, bid: int, bid_expires_at: float, has_room: bool, now: float) -> None:
+        """Applies an announcement's terms. Those of a shared slot only ever improve."""
+        is_private, expires_at = not self.is_shared, now + min(lifetime_s, MAX_SLOT_LIFETIME_S)
+        if is_private or bid >= self.current_bid(now):
+            self.bid, self.bid_expires_at = bid, bid_expires_at
+        if is_private or expires_at >= self.expires_at:
+            self.expires_at = expires_at
+            self.is_reserved = has_room and lifetime_s > MAX_UNRESERVED_LIFETIME_S
 
 
 class _StoredTopic:
@@ -217,8 +231,10 @@ class DescriptorStore:
         topic = self._topic(position, now)
         has_room = len(topic.slots) < MAX_DESCRIPTORS_PER_TOPIC
         free_slots, exposed, lease_s = self._capacity - self.slot_count, False, 0
-        left_s = topic.slots[claim].expires_at - now if claim in topic.slots else 0
+        held = topic.slots.get(claim)
+        left_s = held.expires_at - now if held else 0
         stored, price = self._make_room(topic, claim, bid, now)
+        stored &= not (held and held.sealed != announcement.sealed and held.is_shared)
         if not has_room:
             price = max(1, price)
         if not self._has_stored:
@@ -226,9 +242,8 @@ class DescriptorStore:
             self._host.save_value(SAVED_HAS_STORED_KEY, b"")
         if stored:
             slot = self._write(position, claim, announcement.sealed, now)
-            slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
-            slot.bid, slot.bid_expires_at, slot.public = bid, lapses_at, announcement.public
-            slot.is_reserved = has_room and announcement.lifetime > MAX_UNRESERVED_LIFETIME_S
+            slot.renew(announcement.lifetime, bid, lapses_at, has_room, now)
+            slot.public = announcement.public
             exposed = slot.index >= MAX_SAFE_STORE_FRACTION * self._capacity
             self._lease(slot, exposed, free_slots, now)
             if slot.is_reserved:  # Any other slot can be evicted from its topic.

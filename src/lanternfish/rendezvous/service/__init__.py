@@ -3,20 +3,22 @@
 This is the counterpart of an onion service in Tor.
 """
 
-from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
+from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor, SharedRecord
 from lanternfish.rendezvous.service.listener import (
     OfferedCollection,
     SeederListener,
     is_own_descriptor,
 )
-from lanternfish.rendezvous.service.listing import UNLISTED, Listing
+from lanternfish.rendezvous.service.listing import MIRRORED, UNLISTED, Listing
 
 __all__ = [
+    "MIRRORED",
     "UNLISTED",
     "Announcer",
     "Listing",
     "OfferedCollection",
     "PublishedDescriptor",
     "SeederListener",
+    "SharedRecord",
     "is_own_descriptor",
 ]

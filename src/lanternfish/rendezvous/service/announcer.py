@@ -7,7 +7,7 @@ circuits open to the ring.
 A seeder cannot tell whether a full topic holds honest seeders or an attacker's fakes. Only a downloader knows
 whether the announced seeders serve it. A seeder therefore does not start bidding with proofs of work merely
 because a topic is full, but waits until a downloader raises the alarm. A finished download bids only in its
-turns.
+turns. A mirror makes no token bids, since it may be one of a thousand.
 """
 
 import math
@@ -27,6 +27,7 @@ from lanternfish.rendezvous.messages import (
     CLAIM_OWNER_SIZE,
     CLAIM_SECRET_SIZE,
     MAX_SLOT_LIFETIME_S,
+    shared_claim,
 )
 from lanternfish.rendezvous.service.copy_turns import CopyTurns
 from lanternfish.rendezvous.service.placement import (
@@ -178,6 +179,8 @@ class Announcer:
 class PublishedDescriptor:
     """Keeps one collection's descriptor stored at all the ring relays that are responsible for it."""
 
+    _follows_readers_of_hot_topic = True
+
     def __init__(
         self,
         announcer: Announcer,
@@ -186,20 +189,15 @@ class PublishedDescriptor:
         origin: bool,
         on_stored: Callable[[float], None],
         *,
-        bids_without_alarm: bool = False,
         owner_secret: bytes = b"",
     ) -> None:
-        """Sets up the publication.
-
-        `bids_without_alarm` is for descriptors, such as catalogue pointers, whose readers cannot tell that
-        they have been given only fakes, and so never raise an alarm. Ring relays count publications
-        with the same `owner_secret`, which is by default `secret`, as one seeder.
-        """
+        """Ring relays count publications with the same `owner_secret`, by default `secret`, as one seeder."""
         self.announcer = announcer
         self.secret = secret
         self._owner_secret = owner_secret or secret
         self.origin = origin
         self.turns: CopyTurns | None = None  # Set by the owner of a whole copy that is not an origin.
+        self.stands_by = False  # Set by the owner of a copy that competes whenever a flood may be hiding it.
         self.is_awaited = False  # Set by the owner if a downloader is known to be waiting for the descriptor.
         # Set by the owner if readers conclude something from the descriptor's absence. It then counts as
         # stored only at as many relays as there are replicas, and reserves stand in for those that refuse it.
@@ -208,7 +206,6 @@ class PublishedDescriptor:
         self.inherited_until: Callable[[Topic, bytes], float] = lambda topic, relay_id: -math.inf
         self._on_stored = on_stored
         self._uri = uri
-        self._bids_without_alarm = bids_without_alarm
         self._await_alarm_until = -math.inf
         self._descriptor: Descriptor | None = None
         # The current topics, each with the descriptor encrypted under that topic's key.
@@ -263,7 +260,7 @@ class PublishedDescriptor:
         return self.origin or (self._has_turn(now) and self.needs_proof_of_work(topic, now))
 
     def _has_turn(self, now: float) -> bool:
-        return self.turns is not None and self.turns.is_running(now)
+        return self.stands_by or (self.turns is not None and self.turns.is_running(now))
 
     def _may_be_hidden(self, topic: Topic, now: float) -> bool:
         """Whether two relays say that the topic is full, and that it is hot or needs a bid."""
@@ -279,11 +276,12 @@ class PublishedDescriptor:
         processor time.
         """
         placements = [each for each in self._placements.values() if each.topic == topic]
-        if sum(each.contested for each in placements) < 2:
-            return False
+        return sum(each.contested for each in placements) >= 2 and self._is_hidden(placements, now)
+
+    def _is_hidden(self, placements: list[Placement], now: float) -> bool:
         shut_out = sum(each.stored for each in placements) < 2 <= sum(each.refused for each in placements)
         alarmed = sum(now < each.alarm_until for each in placements) >= 2
-        return self._bids_without_alarm or alarmed or (shut_out and now >= self._await_alarm_until)
+        return alarmed or (shut_out and now >= self._await_alarm_until)
 
     def reannounce_to_full_relays(self, topic: Topic, now: float) -> None:
         """Announces at once to the topic's other full relays, to learn their current prices."""
@@ -347,7 +345,6 @@ class PublishedDescriptor:
     def check_days(self, now: float) -> None:
         """Moves the descriptor to the topics of every day that it may be for a downloader."""
         assert self._descriptor is not None
-        host = self.announcer.host
         days = sorted(
             {
                 topic_day_number(self._uri, time + s)
@@ -356,12 +353,12 @@ class PublishedDescriptor:
             }
         )
         topics = [Topic.for_day(self._uri, day) for day in days]
-        self._topics = {
-            t: self._topics.get(t) or t.encrypt_descriptor(self._descriptor.encode(), host.random)
-            for t in topics
-        }
+        self._topics = {t: self._topics.get(t) or self._seal(t, self._descriptor.encode()) for t in topics}
         self._timer.set(now + DAY_ROLLOVER_CHECK_INTERVAL_S)
         self.reassign_ring_relays(now)
+
+    def _seal(self, topic: Topic, descriptor: bytes) -> bytes:
+        return topic.encrypt_descriptor(descriptor, self.announcer.host.random)
 
     def _relays_for(self, topic: Topic, now: float) -> list[Relay]:
         relays = self.announcer.directory_client.current
@@ -381,7 +378,7 @@ class PublishedDescriptor:
                 hot |= placement is not None and placement.hot
                 with_room += placement is not None and placement.stored and not placement.contested
         chosen += topic.unrelated_replica(relays, self.announcer.circuits.paths.is_related)
-        if hot:
+        if hot and self._follows_readers_of_hot_topic:
             overflow = relays.ring_successors(topic.day, topic.position, HOT_TOPIC_REPLICAS)[
                 DESCRIPTOR_REPLICAS:
             ]
@@ -391,3 +388,33 @@ class PublishedDescriptor:
             )
             chosen += overflow[:HOT_TOPIC_EXTRA_REPLICAS] if is_one_of_many else overflow
         return chosen
+
+
+class SharedRecord(PublishedDescriptor):
+    """Keeps a record on the ring that many announce, such as a catalogue's pointer. All share one slot.
+
+    Its readers cannot tell that they have been given only fakes, so it bids without waiting for an alarm.
+    They need a quorum of the usual replicas, so it never moves to a hot topic's further ones.
+    """
+
+    _follows_readers_of_hot_topic = False
+
+    def __init__(
+        self,
+        announcer: Announcer,
+        uri: ShareUri,
+        record: Descriptor,
+        on_stored: Callable[[float], None],
+        now: float,
+    ) -> None:
+        super().__init__(announcer, uri, b"", True, on_stored)
+        self.publish(record, now)
+
+    def claim_at(self, topic: Topic, relay: Relay) -> bytes:
+        return shared_claim(topic.position, self.encrypted_for_topic(topic))
+
+    def _is_hidden(self, placements: list[Placement], now: float) -> bool:
+        return True
+
+    def _seal(self, topic: Topic, descriptor: bytes) -> bytes:
+        return topic.encrypt_descriptor(descriptor, None)

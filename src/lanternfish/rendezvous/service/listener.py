@@ -172,7 +172,7 @@ class SeederListener:
         self._lane_tester.start(now)
         return offer
 
-    def _offer_catalogue(self, topic: ShareUri, now: float) -> "OfferedCollection":
+    def _offer_catalogue(self, topic: ShareUri, is_mirrored: bool, now: float) -> "OfferedCollection":
         def on_findable(now: float) -> None:
             for member in self._catalogues[topic]._members:
                 member._timer.set(now)
@@ -186,7 +186,7 @@ class SeederListener:
                 on_open=no_op_callback,
                 on_findable=on_findable,
                 copy=self._host.instance_id,
-                listing=Listing(is_edition=True),
+                listing=Listing(is_edition=True, is_mirrored=is_mirrored),
             )
         return self._catalogues[topic]
 
@@ -394,7 +394,8 @@ class OfferedCollection:
         self._on_findable: Callable[[float], object] | None = on_findable
         self._announced: object = None
         self._closed = False
-        self._is_origin = complete
+        self._is_origin = complete and not listing.is_mirrored
+        self._stands_by = listing.is_mirrored or listener._public  # Once it is whole, it needs no turn to bid.
         self._turns: CopyTurns | None = None  # Made when a download that is not an origin has finished.
         self._timer = listener._host.timer(self._update, now)
 
@@ -462,7 +463,8 @@ class OfferedCollection:
             del former._members[self]
             if not former._members:
                 listener._catalogues.pop(former._uri).close(now)
-        self._catalogue = catalogue = listener._offer_catalogue(topic, now) if topic else None
+        catalogue = listener._offer_catalogue(topic, not self._is_origin, now) if topic else None
+        self._catalogue = catalogue
         if catalogue:
             catalogue._members[self] = None
             listener._routes[collection_label(self._uri, catalogue.key)] = _Route(self, catalogue)
@@ -472,10 +474,7 @@ class OfferedCollection:
 
     def set_complete(self, complete: bool, now: float) -> None:
         self._complete = complete
-        # A public seeder that has completed the collection, such as a mirror, may bid for slots like an
-        # original seeder.
-        self._is_origin |= complete and self._listener._public
-        if complete and not (self._is_origin or self._turns):
+        if complete and not (self._is_origin or self._stands_by or self._turns):
             self._turns = CopyTurns(int.from_bytes(derive_key(self._nonce, b"turns", 2)) / 0xFFFF)
         if not self._closed:
             self._timer.set(now)
@@ -549,7 +548,7 @@ class OfferedCollection:
         if intro_circuits and state != self._announced and (self.descriptor or self._begin_announcing(now)):
             self._announced = state
             self.descriptor = self._seeder_keys.sign(listener._public, self._complete, intro_circuits)
-            self._published.origin = self._is_origin
+            self._published.stands_by = self._stands_by and self._complete
             self._published.turns = self._turns if self._complete else None
             self._published.publish(self.descriptor, now)
         self._check_findable(now)
