@@ -35,7 +35,7 @@ def measure(count: int, seed: int, folder: Path) -> dict[str, float]:
                 back.setdefault(mirror, sim.now - began)
         return len(back) == count or sim.now > began + PATIENCE_S
 
-    # On a testing network every node fetches a relay list each three seconds, which would be most of the work.
+    # On a testing network every node fetches a relay list each three seconds, which would dwarf the rest.
     periods.TEST_NETWORK_TIMINGS = replace(periods.TEST_NETWORK_TIMINGS, consensus=30, follow=60)
     world = World(seed, ROUGH_WITHOUT_JITTER, relays=40)
     sim, publisher, mirrors = world.sim, Publisher(world, folder / "publisher"), []
@@ -49,6 +49,7 @@ def measure(count: int, seed: int, folder: Path) -> dict[str, float]:
     placement.ProofOfWorkSearch = note_bid
     sim.run(IDLE_S)
     placement.ProofOfWorkSearch = search
+    print(f"They have made {len(bids)} bids in {IDLE_S} s.", file=sys.stderr)
     began, obeyed, back = sim.now, {}, {}
     publisher.call("publish", keep=True, without=[str(publisher.folder / WITHDRAWN.name)])
     sim.run_until(note_obedience, 2 * PATIENCE_S, step=0.5)

@@ -32,7 +32,7 @@ def test_a_publisher_vouches_for_nothing_that_its_catalogue_does_not_list(owner,
         seedings = [one for one in user._seedings.values() if not one.closed]
         assert {"film", "diary", "borrowed"} <= {one.manifest.name for one in seedings}
         voucher_for = user._seeder.voucher_for
-        return {one.manifest.name for one in seedings if voucher_for and voucher_for(one)}
+        return {one.manifest.name for one in seedings if one.is_reported and voucher_for and voucher_for(one)}
 
     film, maps, diary = (
         str(put(owner.folder / name, {"a": name.encode()})) for name in ("film", "maps", "diary")

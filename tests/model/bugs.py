@@ -28,7 +28,7 @@ from lanternfish.store import DownloadDestination, LocalDisk, PieceStore, pieces
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.place import Place
 from lanternfish.store.update import EditionUpdate
-from lanternfish.swarm.download import AvailabilityCheck
+from lanternfish.swarm.upload import read_through
 from tests.model.mirroring import AMPLE, TOO_SMALL
 from tests.model.sharing import COMPLETED
 from tests.promises.bugs import around
@@ -139,17 +139,8 @@ def mirror_is_its_own_witness():
     call.wait(20),
 )
 def mirror_deletes_last_whole_copy():
-    """A mirror believes a seeder that claims the pieces which it has not been asked for."""
-
-    def choose_seeder(real, witness, now):
-        real(witness, now)
-        if witness._seeder:
-            witness._missing = 0
-
-    return [
-        around(AvailabilityCheck, "_choose_seeder", choose_seeder),
-        patch.object(AvailabilityCheck, "_claims_everything", lambda _, peer: peer.has),
-    ]
+    """A publisher tells a mirror that its pieces are intact, without having read them."""
+    return [patch.object(read_through, "_read", lambda source, pieces: [b""] * len(pieces))]
 
 
 @bug(

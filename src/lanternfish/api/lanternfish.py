@@ -42,6 +42,7 @@ from lanternfish.client.events import (
 )
 from lanternfish.client.limits import Limits
 from lanternfish.daemon.api import (
+    AwaitMirrors,
     AwaitTakedown,
     ConfirmHome,
     DescribeHome,
@@ -67,6 +68,7 @@ from lanternfish.library.requests import (
     CheckFixityNow,
     DownloadRequest,
     MirrorCatalogueRequest,
+    NameMirror,
     PrioritiseDownload,
     PublishCatalogueRequest,
     Request,
@@ -411,6 +413,18 @@ class Lanternfish:
         """Returns how the edition that `publish` would sign differs from the last. It changes nothing."""
         fields = edition_fields(paths, terms) | description_fields(terms)
         return dict(self._ask(PreviewEdition(keep=self._has_published(), **fields)))
+
+    def mirrors(self, *, wait: float = 0) -> dict[str, Any] | None:
+        """Says what mirrors hold of the edition that is being published, or returns None if there is none.
+
+        It waits up to `wait` seconds for "safe" to be true, which means that you can switch off.
+        """
+        found: dict[str, Any] | None = self._node.send_request(checked(AwaitMirrors(wait)))
+        return found
+
+    def name_mirror(self, name: str, label: str = "", *, forget: bool = False) -> None:
+        """Makes the home's catalogue rely on the mirror of this name, or with `forget`, no longer."""
+        self._node.send_request(checked(NameMirror(name, label, forget)))
 
     def export(self) -> str:
         """Returns the home's last edition as CSV, with how much of each collection has been served."""

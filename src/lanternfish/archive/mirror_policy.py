@@ -7,6 +7,8 @@ A mirror first selects collections that have too few seeders, up to a fraction o
 the most valuable collections, until its disk or its uplink would be full, and then the remaining collections
 with too few seeders. It deletes a copy only to make room for a selected collection, and deletes only a
 limited amount per period, whatever statistics other nodes report.
+
+A publisher's call does not wait for a period. It has an allowance of its own, and spares the scarce.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -16,6 +18,7 @@ from random import Random
 from statistics import fmean, median_high
 from typing import Generic, TypeVar
 
+from lanternfish.host import TokenBucket
 from lanternfish.rendezvous.messages import TopicTally
 
 # journal/mirrors.md has the measurements behind these constants.
@@ -39,6 +42,8 @@ HELD_COPY_VALUE_FACTOR = 2.0
 # The fraction of the disk that may be deleted per period, and the most unused allowance that can accumulate.
 DELETE_FRACTION_PER_PERIOD = 0.01
 MAX_ACCRUED_DELETE_FRACTION = 0.1
+# Calls may together fetch, or delete, one disk at once, and then this fraction of it each day.
+CALL_FRACTION_PER_DAY, DAY_S = 0.1, 86_400
 
 # A mirror's download that stays below the minimum rate, in verified bytes per second, for a whole time slice
 # gives up its slot to a waiting download, and resumes later.
@@ -132,6 +137,7 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
         self._deletable_bytes = 0.0
         self._charged: dict[CollectionKeyT, int] = {}  # What the last plan has taken from that allowance.
+        self._call_allowance = TokenBucket(disk)
 
     def refund_deletion(self, key: CollectionKeyT) -> None:
         """Call this if a copy had to be kept. Its attempts could otherwise use up the allowance for ever."""
@@ -189,6 +195,42 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         new = [key for key in self._ideal_holdings(offered, held, held, upload) if key not in held]
         self._random.shuffle(new)
         return MirrorPlan(new, [])
+
+    def plan_for_call(
+        self,
+        size: int,
+        offered: Collection[CollectionKeyT],
+        held: Mapping[CollectionKeyT, int],
+        kept: Collection[CollectionKeyT],
+        now: float,
+    ) -> list[CollectionKeyT] | None:
+        """Returns the copies to delete for a called collection of this size, or None to ignore the call."""
+
+        def worth(key: CollectionKeyT) -> tuple[bool, float]:
+            return key in offered, self.estimates[key].value_of_holding_copy(True)
+
+        free, room_for_scarce = self.disk - sum(held.values()), DISK_FRACTION_FOR_RARE_COLLECTIONS * self.disk
+        drop: list[CollectionKeyT] = []
+        for key in sorted(
+            (key for key in held if key not in kept and self.estimates[key].seeders), key=worth
+        ):
+            if (
+                key in offered
+                and self.estimates[key].has_too_few_seeders(True)
+                and held[key] <= room_for_scarce
+            ):
+                room_for_scarce -= held[key]
+            elif free < size:
+                drop.append(key)
+                free += held[key]
+        cost = max(size, sum(held[key] for key in drop))
+        allowance = self._call_allowance
+        if free < size or cost > allowance.available_tokens(
+            CALL_FRACTION_PER_DAY * allowance.burst / DAY_S, now
+        ):
+            return None
+        allowance.spend(cost)
+        return drop
 
     def _ideal_holdings(
         self,

@@ -86,6 +86,16 @@ class CatalogueUri:
         """A synthetic share URI, derived from the key, under which the catalogue's pointers are announced."""
         return ShareUri(derive_key(self.key, _CONTEXT), 0)
 
+    def read_signing_key(self, generation: int, reader: Reader) -> bytes:
+        """Returns the key that signs in a generation. Every generation but the first has a deed to read."""
+        if not generation:
+            return self.key
+        signer = reader.take(KEY_SIZE)
+        certified = key_certificate_bytes_to_sign(generation, signer)
+        if not verify_signature(self.key, certified, reader.take(SIGNATURE_SIZE)):
+            raise Malformed("a deed is not signed by the catalogue's key")
+        return signer
+
     def seeders_topic(self, collections: int) -> ShareUri | None:
         """Returns the synthetic share URI under which its seeders announce, if it is a large catalogue."""
         if collections < LARGE_CATALOGUE_COLLECTIONS:
@@ -118,13 +128,8 @@ class SignedEditionPointer:
         """Decodes a pointer. Raises `Malformed` unless the catalogue's publisher signed it."""
         reader = Reader(record)
         version, edition = reader.uint(EDITION_VERSION_BYTES), ShareUri.decode(reader.take(ShareUri.SIZE))
-        signature, signer = reader.take(SIGNATURE_SIZE), uri.key
-        if generation := key_generation_of_version(version):
-            signer = reader.take(KEY_SIZE)
-            if not verify_signature(
-                uri.key, key_certificate_bytes_to_sign(generation, signer), reader.take(SIGNATURE_SIZE)
-            ):
-                raise Malformed("a deed is not signed by the catalogue's key")
+        signature = reader.take(SIGNATURE_SIZE)
+        signer = uri.read_signing_key(key_generation_of_version(version), reader)
         signed = record[: len(record) - reader.remaining]
         last_change = version - int.from_bytes(record[len(signed) :][:EDITION_VERSION_BYTES])
         stated = record[:_STATED] + _encode_last_change(version, last_change)

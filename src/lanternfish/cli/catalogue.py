@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish.cli import publishing
+from lanternfish.cli.mirrors import mirrors
 from lanternfish.cli.named_paths import WatchedPath
 from lanternfish.cli.options import (
     DURATION_PARAM_TYPE,
@@ -362,7 +363,7 @@ def _time(version: int) -> int:
     return unix_time_of_version(version)
 
 
-for command in publishing.COMMANDS:
+for command in *publishing.COMMANDS, mirrors:
     catalogue.add_command(command)
 
 COMMANDS = (catalogue,)

@@ -191,6 +191,8 @@ def list_(common: CommonOptions, links: bool) -> None:
             one["waiting"] and describe_wait_reason(one["waiting"]),
             one.get("background") and one["kind"] == "get" and not one["saved"] and "In the background.",
             one["notice"],
+            one.get("mirrors") and one["mirrors"]["message"],
+            one.get("mirror_name") and f"Its publisher can rely on it by the name {one['mirror_name']}.",
             _newer_edition(one, links),
             _check(one),
             links and one["link"],

@@ -151,7 +151,7 @@ def _wait_while(is_running: Callable[[], bool]) -> None:
 @common
 def stop(common: CommonOptions) -> None:
     """Stop the daemon. Its transfers resume when it is next started."""
-    home, running = common.home, False
+    home, running, mirrors = common.home, False, None
     while pid := find_waiting_daemon(home):
         running = True
         with contextlib.suppress(ProcessLookupError):
@@ -162,12 +162,17 @@ def stop(common: CommonOptions) -> None:
     if DaemonClient(home).get_network_file_text() is not None:
         running = True
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
+            with contextlib.suppress(Refused):  # A daemon of an earlier release has no such method.
+                mirrors = call_api_method(daemon_socket_path(home), "mirrors")
             call_api_method(daemon_socket_path(home), "stop")
     if running:
         _wait_while(lambda: home.is_role_locked("daemon"))
-    print_json({"stopped": running}) if common.json else print_result(
-        "Stopped." if running else "It was not running."
-    )
+    if common.json:
+        print_json({"stopped": running} | ({"mirrors": mirrors} if mirrors else {}))
+        return
+    print_result("Stopped." if running else "It was not running.")
+    if mirrors:
+        print_result(mirrors["message"])
 
 
 COMMANDS = (open_, stop)

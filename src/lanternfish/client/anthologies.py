@@ -192,7 +192,12 @@ class MirrorAnthology:
             anthology = Anthology(self._topic, ((uri, item.bytes) for uri, item in items.items()))
             self._fetcher = AnthologyFetcher(self._user, anthology)
             self._seeder = AnthologySeeder(
-                self._user, anthology, seedings, public=self._public, may_serve=self._may_serve, is_mirrored=True
+                self._user,
+                anthology,
+                seedings,
+                public=self._public,
+                may_serve=self._may_serve,
+                is_mirrored=True,
             )
 
     async def prefetch(self, uri: ShareUri | None) -> tuple[WholeCollection | None, contextlib.ExitStack]:

@@ -158,6 +158,14 @@ class EditionPublished(_Event, tag="published", frozen=True):
     signer: str
 
 
+class CustodyChanged(_Event, tag="custody", frozen=True):
+    """The mirrors that the publisher has named now hold all of its edition, or no longer do."""
+
+    link: str
+    safe: bool
+    message: str
+
+
 class OutdatedEditionOffered(_Event, tag="outdated", frozen=True):
     """Only an older edition was on offer, a newer one could not be recorded, or too few relays answered."""
 
@@ -172,6 +180,7 @@ class MirrorFollowsNewEdition(_Event, tag="edition", frozen=True):
     link: str
     edition: int
     message: str
+    mirror: str | None = None  # The name by which the publisher can rely on this mirror.
 
 
 class MirrorUpToDate(_Event, tag="mirrored", frozen=True):
@@ -235,6 +244,7 @@ Event = (
     | LinkResolved
     | PingReplyReceived
     | EditionPublished
+    | CustodyChanged
     | OutdatedEditionOffered
     | MirrorFollowsNewEdition
     | MirrorUpToDate

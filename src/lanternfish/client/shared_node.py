@@ -58,7 +58,11 @@ class SharedNode:
             self.user.receive(datagram, source, now)
 
     def status(self, now: float) -> dict[str, Any]:
-        return self.user.status(now) if self.user else {"role": "user"}
+        status = self.user.status(now) if self.user else {"role": "user"}
+        for client in self.clients:
+            for task in filter(None, map(client.transfers.get, client.choices.publications())):
+                status["mirrors"] = task.extra_summary().get("mirrors") or status.get("mirrors")
+        return status
 
     def start(self, network: Network, now: float) -> UserNode:
         if not self.user:

@@ -433,6 +433,10 @@ class TransferTask(Task):
     def activity_status(self, now: float) -> dict[str, Any]:
         """Returns the running transfer's state, with rate, sent_bytes, waiting and circuits if relevant."""
 
+    def extra_summary(self) -> dict[str, Any]:
+        """Returns the fields that only this kind of transfer has in its summary."""
+        return {}
+
     def why_withheld(self) -> str | None:
         """Returns why the gate does not let the transfer run at all, and what its owner can do."""
         return None

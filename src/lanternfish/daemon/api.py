@@ -76,6 +76,12 @@ class ForgetSpares(Request, tag="redraw", frozen=True):
     side: Side
 
 
+class AwaitMirrors(Request, tag="mirrors", frozen=True):
+    """An API request for what mirrors hold of the user's catalogue, once that is safe or patience ends."""
+
+    patience: Seconds = 0
+
+
 class Api:
     """Dispatches requests to their handlers. It uses no real clock or socket, so it can be simulated."""
 
@@ -101,6 +107,8 @@ class Api:
         self.register_handler(self._confirm_home, ConfirmHome)
         self.register_handler(self._preview_edition, PreviewEdition)
         self.register_handler(self._await_takedown, AwaitTakedown)
+        self.register_handler(self._await_mirrors, AwaitMirrors)
+        self.register_handler(self._name_mirror, requests.NameMirror)
         self.register_handler(self._export, ExportDescriptions)
         self.register_handler(self._back_up_key, requests.BackUpCatalogueKey)
         self.register_stream(
@@ -230,6 +238,18 @@ class Api:
 
         await self._client.run_library_transaction(self._client.library.reload_from_database)
         return await wait_for_takedown(self._client, query.patience)
+
+    async def _await_mirrors(self, query: AwaitMirrors) -> dict[str, Any] | None:
+        from lanternfish.client.tasks.publish import wait_for_mirrors
+
+        return await wait_for_mirrors(self._client, query.patience)
+
+    async def _name_mirror(self, request: requests.NameMirror) -> None:
+        from lanternfish.library.named_mirrors import name_mirror
+
+        await self._client.run_library_transaction(
+            partial(name_mirror, self._client.library.database, request)
+        )
 
     async def _export(self, _: ExportDescriptions) -> str:
         from lanternfish.library.spreadsheets import export_descriptions

@@ -207,6 +207,7 @@ class TransferStatusViews:
             "newer_edition": newer and newer._asdict(),
             "notice": " ".join(filter(None, notices)) or None,
             "takedown": transfer.describe_takedown() if isinstance(transfer, PublishTask) else None,
+            **transfer.extra_summary(),
             "taken_down_by": transfer.transfer.taken_down_by,
         }
 

@@ -434,6 +434,8 @@ class Settings(StoredRecord, frozen=True):
     moves: dict[str, int] = {}
     made_key: str | None = None  # The link of the catalogue whose key this home has made itself.
     restored_since_signing: bool = False  # Whether the home has been restored since it last signed.
+    # The mirrors on which the publisher relies, by their names, each with its label.
+    named_mirrors: dict[str, str] = {}
     later_catalogue: str | None = None  # The link that a restored home first published after its backup.
 
     def federation_name_for_network(self, network_digest: bytes) -> str | None:

@@ -338,6 +338,14 @@ class JoinByInvitation(Request, tag="join", frozen=True):
     text: str
 
 
+class NameMirror(Request, tag="name_mirror", frozen=True):
+    """Makes the user's catalogue rely on the mirror of this name, or with `forget`, no longer."""
+
+    name: str
+    label: Annotated[str, msgspec.Meta(max_length=200)] = ""
+    forget: bool = False
+
+
 class ChangeSettings(Request, tag="configure", frozen=True):
     """Changes the settings whose fields are set. A limit of None means unlimited."""
 

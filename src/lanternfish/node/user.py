@@ -26,7 +26,6 @@ from lanternfish.rendezvous.service.expected import ExpectedCollections
 from lanternfish.store import DownloadDestination, PieceSource, PieceStore, SharedPath
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
-    AvailabilityCheck,
     ConnectionPool,
     ConnectionPoolOwner,
     Download,
@@ -34,11 +33,13 @@ from lanternfish.swarm.download import (
     IdleConnectionPools,
     OnDemandFetcher,
     Pinger,
+    PublisherLine,
     ViewedPieces,
 )
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.upload import Seeder, Seeding
+from lanternfish.swarm.upload.read_through import ProofReader
 from lanternfish.swarm.upload.seeding import always
 from lanternfish.transport import DownlinkAllocator
 
@@ -212,21 +213,25 @@ class UserNode:
             self.host, self.circuit_manager(Side.DOWNLOAD), self.directory_client, uri, interval, now
         )
 
-    def check_availability(
-        self,
-        manifest: Manifest,
-        check_voucher: Callable[[bytes, bytes], bool],
-        now: float,
-        on_verdict: Callable[[bool, float], object],
-    ) -> AvailabilityCheck:
+    def line_to_publisher(
+        self, uri: ShareUri, check_voucher: Callable[[bytes, bytes], bool], connections: int
+    ) -> PublisherLine:
+        """`connections` is the number of the collection's seeders that are tried at once."""
         circuits = self.circuit_manager(Side.DOWNLOAD)
-        new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
-        return AvailabilityCheck(
-            self.host, manifest, new_pool, self._throttle, now, self._is_own_key, check_voucher, on_verdict
-        )
+        new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, uri, size=connections)
+        return PublisherLine(self.host, new_pool, self._is_own_key, check_voucher)
 
     def vouch_with(self, voucher_for: Callable[[Seeding], bytes] | None) -> None:
         self._seeder.voucher_for = voucher_for
+
+    @property
+    def proofs(self) -> ProofReader:
+        return self._seeder.proofs
+
+    def crowds(self) -> dict[Seeding, int]:
+        """The sizes of the crowds at the seedings that a publisher vouches for."""
+        sizes, voucher_for = self._seeder.crowds.sizes, self._seeder.voucher_for
+        return {one: size for one, size in sizes.items() if voucher_for and voucher_for(one)}
 
     def open_on_demand_fetcher(
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None

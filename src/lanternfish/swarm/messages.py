@@ -48,6 +48,7 @@ class DownloaderMessage(IntEnum):
     WATCH = 3  # Asks the seeder to report, on this connection, every change in the pieces that it has.
     INTRODUCE = 5  # Asks the seeder to open another connection.
     HURRY = 7  # Names parcels whose requests the seeder should serve before all others.
+    REMARK = 9  # A part of a conversation with a publisher.
 
 
 class SeederMessage(IntEnum):
@@ -60,6 +61,7 @@ class SeederMessage(IntEnum):
     # The seeder is sending these parcels to other downloaders who seed, so the swarm will soon have them.
     TAKEN = 4
     FULL = 5  # The seeder's uplink is the bottleneck, so more connections to it would not be faster.
+    REMARK = 9
 
 
 def manifest_parcel_count(uri: ShareUri) -> int:

@@ -9,10 +9,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from lanternfish.archive.notices import NOTICE_MARK, Notice
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, CatalogueUri, SignedEditionPointer
 from lanternfish.client.task import close_on_exit
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
+from lanternfish.host import ConditionVariable, TaskGroup, evict_oldest_entries, no_op_callback
 from lanternfish.node.line_watch import LineWatch
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Ending, QuorumLookup
@@ -24,6 +25,7 @@ POINTER_LOOKUP_GRACE_S = 4.0
 ANSWER_POLL_INTERVAL_S = 0.25
 # Of the pointers on the ring, only this many of the newest are kept to fall back on.
 MAX_POINTERS_HEARD = 8
+MAX_NOTICES_HEARD = 64  # Beyond this many, the one that was heard first is forgotten.
 EXPLAIN_SILENT_RING_AFTER_S, EXPLAIN_UNANNOUNCED_EDITION_AFTER_S = 6.0, 15.0
 SILENT_RING_CAUSE = "too few relays have said whether the catalogue has a newer edition"
 UNANNOUNCED_EDITION_CAUSE = "too few relays have stored the edition's announcement, so readers could miss it"
@@ -40,12 +42,21 @@ class _FoundPointer(NamedTuple):
         return self.pointer.encode()
 
 
-def look_up_catalogue_pointer(
-    user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[SignedEditionPointer, float], None]
-) -> QuorumLookup[_FoundPointer]:
-    """Reports each of a catalogue's pointers that is on the ring, in no particular order."""
+PointerLookup = QuorumLookup[_FoundPointer | Notice]
 
-    def decode(record: bytes) -> _FoundPointer:
+
+def look_up_catalogue_pointer(
+    user: UserNode,
+    uri: CatalogueUri,
+    side: Side,
+    on_pointer: Callable[[SignedEditionPointer, float], None],
+    on_notice: Callable[[Notice], object] = no_op_callback,
+) -> PointerLookup:
+    """Reports each of a catalogue's pointers and notices that is on the ring, in no particular order."""
+
+    def decode(record: bytes) -> _FoundPointer | Notice:
+        if record.startswith(NOTICE_MARK):
+            return Notice.decode(uri, record)
         pointer = SignedEditionPointer.decode(uri, record)
         return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.version, pointer)
 
@@ -56,7 +67,7 @@ def look_up_catalogue_pointer(
         uri.announcement_uri,
         user.host.now,
         decode,
-        lambda found, now: on_pointer(found.pointer, now),
+        lambda found, now: on_notice(found) if isinstance(found, Notice) else on_pointer(found.pointer, now),
     )
 
 
@@ -93,10 +104,11 @@ class PointerWatch:
     ) -> None:
         """`on_news` is called when a pointer has been heard, and when the answer has come or lapsed."""
         self.pointers: tuple[SignedEditionPointer, ...] = ()  # The newest that were heard, the newest first.
+        self.notices: dict[Notice, None] = {}  # Those that the owner has not taken yet.
         self.first_pointer_at = math.inf
         self.line = line or LineWatch(user.host, user.circuit_manager(side))
-        self.lookup: QuorumLookup[_FoundPointer] | None = None
-        self._look_up = partial(look_up_catalogue_pointer, user, uri, side, self._on_pointer)
+        self.lookup: PointerLookup | None = None
+        self._look_up = partial(look_up_catalogue_pointer, user, uri, side, self._on_pointer, self._on_notice)
         self._host = user.host
         self._on_news = on_news
         self._ending: tuple[frozenset[bytes], Ending] | None = None
@@ -128,7 +140,7 @@ class PointerWatch:
                 await self.line.wait_for_end_of_break(self._breaks)
             self._on_news()
 
-    async def _await_answer(self, lookup: QuorumLookup[_FoundPointer], is_in_a_hurry: bool) -> None:
+    async def _await_answer(self, lookup: PointerLookup, is_in_a_hurry: bool) -> None:
         host, grace_ends_at = self._host, math.inf
         while not (
             (ending := lookup.ending(host.now)) and (host.now >= grace_ends_at or lookup.has_read_everything)
@@ -141,6 +153,11 @@ class PointerWatch:
         while not self.pointers:
             await host.sleep(POINTER_LOOKUP_GRACE_S)
         lookup.wants_more_seeders = is_in_a_hurry
+
+    def _on_notice(self, notice: Notice) -> None:
+        self.notices[notice] = None
+        evict_oldest_entries(self.notices, MAX_NOTICES_HEARD)
+        self._on_news()
 
     def _on_pointer(self, pointer: SignedEditionPointer, now: float) -> None:
         if pointer not in self.pointers:
@@ -164,6 +181,16 @@ async def ask_ring(
     return answer
 
 
+def announce_record(
+    user: UserNode,
+    uri: CatalogueUri,
+    record: SignedEditionPointer | Notice,
+    on_stored: Callable[[float], None] = no_op_callback,
+) -> SharedRecord:
+    announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
+    return SharedRecord(announcer, uri.announcement_uri, record, on_stored, user.host.now)
+
+
 class CataloguePointerAnnouncer:
     """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
 
@@ -182,13 +209,9 @@ class CataloguePointerAnnouncer:
     ) -> None:
         self.findable = False
         self._host, self._began_at = user.host, now
-        self._directory_client = user.directory_client
         self._on_findable = on_findable
-        announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
-        topic = CatalogueUri(pointer.key).announcement_uri
-        self._published = SharedRecord(announcer, topic, pointer, self._on_stored, now)
+        self._published = announce_record(user, CatalogueUri(pointer.key), pointer, self._on_stored)
         self._published.needs_every_replica = is_publisher
-        self._directory_client.listeners.append(self._published.reassign_ring_relays)
 
     @property
     def wait_reason(self) -> str | None:
@@ -196,7 +219,6 @@ class CataloguePointerAnnouncer:
         return UNANNOUNCED_EDITION_CAUSE if is_late else None
 
     def close(self, now: float) -> None:
-        self._directory_client.listeners.remove(self._published.reassign_ring_relays)
         self._published.close(now)
 
     def _on_stored(self, now: float) -> None:

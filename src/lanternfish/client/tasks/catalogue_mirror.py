@@ -8,7 +8,7 @@ seeded. While it may have missed such a removal, the mirror is dark: it serves n
 import contextlib
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error, wait_until_writable
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
+from lanternfish.client.tasks.reporting import Reporter
 from lanternfish.client.tasks.saved_copy import find_gone_and_resized
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
@@ -44,7 +45,7 @@ from lanternfish.store import (
     STAGING_FOLDER,
     Disk,
     DownloadDestination,
-    PieceStore,
+    PieceSource,
     StoreError,
     downloads_saved_in_folder,
     staging_folder_name,
@@ -111,6 +112,11 @@ class CatalogueMirror:
         self._note_copy = note_copy
         self._note_origin = note_origin
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
+        self.listed: Sequence[
+            ShareUri
+        ] = ()  # The same, in the edition's order, and without earlier editions.
+        self.followed_version = 0
+        self._called: set[ShareUri] = set()  # The unfinished collections for which a crowd is waiting.
         self.title: str | None = None
         self.public = public
         # The queue for locking copies and for scanning the folder, which must not run at the same time.
@@ -118,7 +124,7 @@ class CatalogueMirror:
         self._deduplication_queue = f"editions {real_folder or folder}"
         self.started: set[ShareUri] = set()  # The collections that are being downloaded or seeded.
         self.saved: dict[ShareUri, Path] = {}  # The paths of the complete collections that are being seeded.
-        self.stores: dict[ShareUri, PieceStore] = {}  # The stores of the same collections.
+        self.stores: dict[ShareUri, PieceSource] = {}  # From where the same collections are read.
         # The paths of the wanted collections that have been complete at some time, including any now under
         # repair.
         self.places: dict[ShareUri, Path] = {}
@@ -173,6 +179,7 @@ class CatalogueMirror:
         # Saved copies are opened apart, or they would wait for every collection that has no seeder.
         self._opening_slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         self._permit = MirrorPermit(user.host, self._subscriber, lambda: (self._edition() or (0,))[0])
+        self.reporter = Reporter(user, self._subscriber, self)
         self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
         self._is_closed = False  # Whether it has been dark for so long that its collections have no tasks.
         self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
@@ -213,6 +220,11 @@ class CatalogueMirror:
         return self._subscriber.is_current and not (self.awaits_room_for_edition or self.darkness)
 
     @property
+    def is_findable(self) -> bool:
+        subscriber, has_udp = self._subscriber, self._user.tcp_fallback.transport != "tcp"
+        return has_udp and subscriber.is_announced and not subscriber.why_unfindable and self.is_current
+
+    @property
     def awaits_room_for_edition(self) -> bool:
         """Whether the edition that is being followed is one that a disk could not take."""
         known, unstored = self._subscriber.subscription, self._unstored.edition
@@ -237,6 +249,7 @@ class CatalogueMirror:
                 self._unchecked = await self._host.await_blocking_job(self.job_queue, self._recorded_copies)
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
+            parts.spawn(self.reporter, self.reporter.run())
             while edition := self._edition():
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
@@ -279,6 +292,7 @@ class CatalogueMirror:
         """Downloads and seeds these collections, in this order, and stops all others."""
         self._wanted = dict.fromkeys(uris)
         self._keepers.cancel_all_except(self._wanted)
+        self._called &= self._wanted.keys()
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
         self._stored_bytes = {uri: size for uri, size in self._stored_bytes.items() if uri in self._wanted}
         self.troubles = {uri: cause for uri, cause in self.troubles.items() if uri in self._wanted}
@@ -291,6 +305,21 @@ class CatalogueMirror:
     def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool:
         known = self._subscriber.subscription
         return known is not None and known.newest.vouches_for_seeder(uri, key, voucher)
+
+    async def answer_call(self, uri: ShareUri) -> None:
+        """Fetches a crowded collection before any other, and in the foreground."""
+        if uri not in self._items or (self._curator and not await self._curator.answer_call(uri)):
+            return
+        if uri not in self.saved and uri in self._wanted and not self._is_closed:
+            self._called.add(uri)
+            if download := self.arriving.get(uri):
+                download.background = False
+            elif uri not in self.started:
+                self._without_keeper = deque(one for one in self._without_keeper if one != uri)
+                self._keepers.spawn(uri, self._keep_copy(uri))
+
+    async def retract(self, uri: ShareUri) -> bool:
+        return await self.reporter.retract(uri)
 
     def _start_keepers(self) -> None:
         room = 0 if self._is_closed else MAX_QUEUED_MIRROR_DOWNLOADS
@@ -316,9 +345,7 @@ class CatalogueMirror:
             return (self._edition() or [None])[0] != version
 
         def stands_in() -> bool:
-            has_udp = self._user.tcp_fallback.transport != "tcp"
-            is_findable = has_udp and self._subscriber.is_announced and not self._subscriber.why_unfindable
-            return self.is_complete and self.is_current and is_findable
+            return self.is_complete and self.is_findable
 
         def may_report() -> bool:
             return is_replaced() or stands_in()
@@ -326,7 +353,11 @@ class CatalogueMirror:
         self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
         self._earlier = await self._earlier_editions_held(catalogue)
         self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
-        self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        self.listed, self.followed_version = (
+            [ShareUri.parse(item.link) for item in catalogue.collections],
+            version,
+        )
+        self._items = dict(zip(self.listed, catalogue.collections, strict=True))
         self._anthology.follow(catalogue, self._items, self._host.now)
         self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
         self.links = frozenset(item.link for item in self._items.values())
@@ -345,7 +376,8 @@ class CatalogueMirror:
                 f" replaced them: {join_truncated(stopped, MAX_NAMES_SHOWN)}."
             )
             message += f" {self.withdrawal_notice}"
-        self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
+        message += f" Its publisher can rely on this mirror by the name {(name := self.reporter.name)}."
+        self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message, name))
         await self._news.wait_until(lambda: is_replaced() or self.is_complete)
         while not is_replaced():
             if stands_in():
@@ -431,6 +463,7 @@ class CatalogueMirror:
             self._anthology.serve(seeding, host.now)
             self._sizes[uri] = copy.manifest.total_bytes
             self.saved[uri] = self.places[uri] = copy.path
+            self.stores[uri] = copy
             self._news.notify()
             await wait_until_writable(host, self.job_queue, partial(self._copies.open_copy, uri))
         self._unchecked.add(uri)
@@ -445,6 +478,9 @@ class CatalogueMirror:
 
         def is_incomplete() -> bool:
             return fetching.download.verified_bytes < fetching.download.total_bytes
+
+        def is_called() -> bool:
+            return uri in self._called
 
         def must_yield_slot() -> bool:
             if is_incomplete():
@@ -479,7 +515,7 @@ class CatalogueMirror:
             is_stored = uri in self._unchecked or uri in self.places
             whole, room = await self._anthology.prefetch(None if is_stored else uri)
             slots = self._opening_slots if is_stored else self._slots
-            with room, await (self._anthology.saving_slots if whole else slots).acquire():
+            with room, await (self._anthology.saving_slots if whole else slots).acquire(is_called):
                 if whole and self._has_private_file(whole.manifest):
                     return False
                 self.started.add(uri)
@@ -496,7 +532,7 @@ class CatalogueMirror:
                     self.job_queue,
                     seed=True,
                     public=self.public,
-                    background=True,
+                    background=not is_called(),
                     **self._anthology.download_options(whole),
                 )
                 del whole
@@ -513,6 +549,7 @@ class CatalogueMirror:
                 finally:
                     del self.arriving[uri]
                 self._stored_bytes.pop(uri, None)
+                self._called.discard(uri)
                 if not path:
                     self._stored_bytes[uri] = fetching.download.verified_bytes
             download = fetching.download

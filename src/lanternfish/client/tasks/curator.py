@@ -2,10 +2,10 @@
 
 Once in each period, the curator asks the ring for every collection's seeders and demand, consults the mirror
 policy, and deletes copies to make room. It runs on its own schedule and uses delayed, noisy counts, so a
-mirror's download cannot be traced to any one reader's request.
+mirror's download cannot be traced to any one reader's request. Only a call makes it act at once.
 
-Before a copy is deleted, it is withdrawn from seeding, and the catalogue's publisher must then serve every
-piece of it. No other seeder counts, since none has undertaken to keep the collection.
+Before a copy is deleted, it is withdrawn from seeding, and the catalogue's publisher must then read and
+verify every piece of its own. No other seeder counts, since none has undertaken to keep the collection.
 """
 
 import math
@@ -33,13 +33,13 @@ from lanternfish.client.events import (
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, no_op_callback
-from lanternfish.manifest import ShareUri
+from lanternfish.host import ConditionVariable, Semaphore, no_op_callback
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.units import format_size
 from lanternfish.store import StoreError
-from lanternfish.swarm.download import disk_job_queue_name
+from lanternfish.swarm.download import check_availability, disk_job_queue_name
 
 # The delay before retrying, when no ring relay answered or the disk could not be read.
 CURATOR_RETRY_S = 10.0
@@ -48,6 +48,8 @@ CURATOR_RETRY_S = 10.0
 NEW_EDITION_DELAY_S = 60.0
 # After a copy could not be deleted, this many periods pass before the next attempt.
 EVICTION_RETRY_PERIODS = 6
+CALLED_COPY_KEPT_S = 86_400  # By then the ring's counts show what the collection is worth.
+SEEDERS_TRIED_AT_ONCE = 3  # In the search for the publisher among a collection's seeders.
 
 # One stored estimate: the first 8 bytes of the collection's info hash, its demand, and its usual number of
 # seeders.
@@ -70,6 +72,9 @@ class MirrorDownloadControl(Protocol):
         """Downloads and seeds these collections, in this order, and stops all others."""
 
     def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool: ...
+
+    async def retract(self, uri: ShareUri) -> bool:
+        """Makes sure that the publisher does not count on this copy. Returns False if it still may."""
 
 
 class MirrorCurator:
@@ -115,6 +120,10 @@ class MirrorCurator:
         # The unfinished copies that were unlisted at the last review, which reserved no room for their rest.
         self._stranded: set[ShareUri] = set()
         self._trimmed: set[ShareUri] = set()
+        self._called_until: dict[ShareUri, float] = {}
+        # A call and a choice take turns at changing the holdings. A survey is no part of a turn.
+        self._turns = Semaphore(user.host, 1)
+        self._has_measured = self._has_unfinished_deletion = False
 
     def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
         """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
@@ -189,6 +198,77 @@ class MirrorCurator:
 
         Between the periodic choices, it asks only about new collections, and only fills the free space.
         """
+        with await self._turns.acquire():
+            if not await self._measure():
+                return False
+        listed = {*self._offered}
+        known = {} if is_periodic else self._policy.estimates
+        asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
+        tallies = await query_tallies(self._user, Side.DOWNLOAD, asked)
+        if tallies and not any(tallies.values()):
+            if not self.has_chosen:
+                cause = "none of the relays that count the collections' seeders has answered yet"
+                retry_s = CURATOR_RETRY_S if is_periodic else NEW_EDITION_DELAY_S
+                self._report(WaitingEvent("lookup", cause, retry_s, self._link))
+            return False
+        with await self._turns.acquire():
+            # An estimate without new counts stays as it is.
+            self._update_estimates(
+                {uri: [] for uri in (*known, *self._held) if uri in listed or uri in self._held} | tallies
+            )
+            await self._carry_out_plan(is_periodic)
+        self.has_chosen = self._offered.keys() <= listed
+        self._update_keeper()
+        self._report_holdings()
+        return True
+
+    async def answer_call(self, uri: ShareUri) -> bool:
+        """Makes room for a collection and has it fetched, if the allowance for calls permits that."""
+        await self._new_edition.wait_until(lambda: self._has_measured)
+        with await self._turns.acquire():
+            self._held |= {one: self._unfinished(one) for one in self._begun() if one not in self._held}
+            self._to_fetch = [one for one in self._to_fetch if one not in self._held]
+            if uri not in self._held:
+                if not (size := self._offered.get(uri)) or not await self._make_room_for_call(size):
+                    return False
+                self._held[uri] = MirroredCopy(size, whole=False, ours=True)
+                self._to_fetch = [one for one in self._to_fetch if one != uri]
+            self._called_until[uri] = self._host.now + CALLED_COPY_KEPT_S
+        self._update_keeper()
+        self._report_holdings()
+        return True
+
+    async def _make_room_for_call(self, size: int) -> bool:
+        kept = {*self._held} if self._is_limit_outdated else await self._kept()
+        kept.update(self._held.keys() - self._policy.estimates.keys())
+        drop = self._policy.plan_for_call(size, self._offered, self._held_sizes, kept, self._host.now)
+        for uri in drop or ():
+            await self._evict(uri)
+            self._update_keeper()
+            if uri in self._held:
+                break
+        return drop is not None and size <= self._free_bytes and not self._has_unfinished_deletion
+
+    async def _kept(self) -> set[ShareUri]:
+        """Returns the copies that may not be deleted at present."""
+        shared, now = await self._shared_among(*self._held), self._host.now
+        self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > now}
+        others = (uri for uri, copy in self._held.items() if not copy.ours)
+        return {*others, *shared, *self._kept_until, *self._called_until}
+
+    @property
+    def _held_sizes(self) -> dict[ShareUri, int]:
+        return {uri: copy.size for uri, copy in self._held.items()}
+
+    def _begun(self) -> list[ShareUri]:
+        """Returns the downloads that keep their reserved space, although they may have stored nothing yet."""
+        started = (uri for uri in self._to_fetch if uri in self._keeper.started)
+        return [uri for uri in (*started, *self._called_until) if uri in self._offered]
+
+    def _unfinished(self, uri: ShareUri) -> MirroredCopy:
+        return MirroredCopy(self._offered[uri], whole=False, ours=True)
+
+    async def _measure(self) -> bool:
         try:
             await self._host.await_blocking_job(
                 self._keeper.job_queue, self._copies.discard_abandoned_repairs
@@ -208,9 +288,8 @@ class MirrorCurator:
             return False
         self._update_room()
         self._stranded = {uri for uri, copy in found.items() if not (copy.whole or uri in measured_for)}
-        # A download that has started but has stored nothing yet keeps its reserved space for one more period.
-        begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
-        self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
+        self._called_until = {uri: at for uri, at in self._called_until.items() if at > self._host.now}
+        self._held = {uri: self._unfinished(uri) for uri in self._begun()} | found
         # Until the new choice has been made, a collection that is left out here has not been given up.
         self.has_chosen &= all(uri in self._held for uri in self._to_fetch)
         self._to_fetch = []
@@ -219,39 +298,23 @@ class MirrorCurator:
             uri, size = self._copies.refused_sizes.popitem()
             if uri in self._offered:
                 self._offered[uri] = size
-        shared = await self._shared_among(*self._held) if is_periodic else ()
-        listed = {*self._offered}
-        known = {} if is_periodic else self._policy.estimates
-        asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
-        tallies = await query_tallies(self._user, Side.DOWNLOAD, asked)
-        if tallies and not any(tallies.values()):
-            if not self.has_chosen:
-                cause = "none of the relays that count the collections' seeders has answered yet"
-                retry_s = CURATOR_RETRY_S if is_periodic else NEW_EDITION_DELAY_S
-                self._report(WaitingEvent("lookup", cause, retry_s, self._link))
-            return False
-        # An estimate without new counts stays as it is.
-        tallies = {uri: [] for uri in known if uri in listed or uri in self._held} | tallies
-        self._update_estimates(tallies)
-        self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > self._host.now}
-        offered = {uri: size for uri, size in self._offered.items() if uri in tallies}
+        self._has_measured, self._has_unfinished_deletion = True, False
+        self._new_edition.notify()
+        return True
+
+    async def _carry_out_plan(self, is_periodic: bool) -> None:
+        kept = await self._kept() if is_periodic else ()
+        offered = {uri: size for uri, size in self._offered.items() if uri in self._policy.estimates}
         if not self._is_limit_outdated:
             await self._trim_stranded_copies(offered)
-        held = {uri: copy.size for uri, copy in self._held.items()}
         upload = (self._user.links.uplink.ceiling or math.inf) * self._period
         if is_periodic and not self._is_limit_outdated:
-            kept = {uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours}
-            kept.update(shared)
-            plan = self._policy.plan_downloads_and_deletions(offered, held, kept, upload)
+            plan = self._policy.plan_downloads_and_deletions(offered, self._held_sizes, kept, upload)
         else:
-            plan = self._policy.plan_downloads_into_free_space(offered, held, upload)
+            plan = self._policy.plan_downloads_into_free_space(offered, self._held_sizes, upload)
         self._to_fetch = plan.take
         for uri in plan.drop:
             await self._evict(uri)
-        self.has_chosen = self._offered.keys() <= listed
-        self._update_keeper()
-        self._report_holdings()
-        return True
 
     async def _trim_stranded_copies(self, offered: dict[ShareUri, int]) -> None:
         """Gives up the odd pieces of unlisted editions, but only if a listed one needs their room."""
@@ -293,14 +356,19 @@ class MirrorCurator:
         queue = disk_job_queue_name(uri, place)
         if await self._shared_among(uri):  # It has been shared since the choice began.
             return
-        self._withdrawn = uri
-        self._update_keeper()
+
+        async def withdraw() -> Manifest:
+            self._withdrawn = uri
+            self._update_keeper()
+            return await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
+
         try:
-            manifest = await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
             is_witness = partial(self._keeper.is_publishers_seeder, uri)
-            check = partial(self._user.check_availability, manifest, is_witness, host.now)
-            if not await host.await_callback(check):
+            line = self._user.line_to_publisher(uri, is_witness, SEEDERS_TRIED_AT_ONCE)
+            if not await check_availability(line, withdraw):
                 raise StoreError("the catalogue's publisher did not prove to have a complete copy")
+            if not await self._keeper.retract(uri):
+                raise StoreError("the catalogue's publisher counts on it, and could not be told")
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
@@ -311,7 +379,7 @@ class MirrorCurator:
             )
         except UnfinishedDeletionError as error:
             del self._held[uri]
-            self._to_fetch = []  # The room is not free yet.
+            self._to_fetch, self._has_unfinished_deletion = [], True  # The room is not free yet.
             event = MirrorCopyDeleted(
                 str(uri),
                 f"Began to delete the copy in {place}, which its publisher seeds, and will finish later:"

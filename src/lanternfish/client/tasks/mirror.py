@@ -296,7 +296,8 @@ class MirrorTask(TransferTask):
 
     def store_of(self, uri: ShareUri) -> PieceStore | None:
         """Returns the store of a complete copy that is being seeded."""
-        return self._mirror.stores.get(uri) if self._mirror and self.is_running else None
+        store = self._mirror.stores.get(uri) if self._mirror and self.is_running else None
+        return store if isinstance(store, PieceStore) else None
 
     def job_queue_of_copy(self, uri: ShareUri) -> str:
         return disk_job_queue_name(uri, mirrored_copy_folder(uri, Path(self.path)))
@@ -313,6 +314,9 @@ class MirrorTask(TransferTask):
 
     def watched_queues(self) -> Iterable[str | None]:
         return *self.awaited_queues(), self.job_queue, self._editions_queue
+
+    def extra_summary(self) -> dict[str, Any]:
+        return {"mirror_name": self._mirror and self._mirror.reporter.name}
 
     def why_withheld(self) -> str | None:
         # A mirror must run to fetch a newer edition than its home's own.

@@ -15,8 +15,8 @@ from lanternfish.client.tasks.announcing import (
     ask_ring,
     look_up_catalogue_pointer,
 )
+from lanternfish.client.tasks.desk import Desk
 from lanternfish.client.tasks.share import SeedingTask
-from lanternfish.client.tasks.vouching import vouching_for_seeds
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup, no_op_callback
@@ -58,6 +58,17 @@ async def wait_for_takedown(client: SeedingContext, patience: float) -> dict[str
     return describe()
 
 
+def describe_mirrors(client: SeedingContext) -> dict[str, Any] | None:
+    """Says what mirrors hold of the edition that is being announced, or returns None if there is none."""
+    tasks = map(client.transfers.get, client.choices.publications())
+    return next((one.desk.describe() for one in tasks if isinstance(one, PublishTask) and one.desk), None)
+
+
+async def wait_for_mirrors(client: SeedingContext, patience: float) -> dict[str, Any] | None:
+    await client.news.wait_until(lambda: (found := describe_mirrors(client)) and found["safe"], patience)
+    return describe_mirrors(client)
+
+
 class PublishTask(SeedingTask):
     """Publishes the user's own catalogue, and keeps its latest edition available."""
 
@@ -66,6 +77,7 @@ class PublishTask(SeedingTask):
     def __init__(self, client: SeedingContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
+        self.desk: Desk | None = None  # It deals with the mirrors while an edition is announced.
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
         self._has_looked_up = False  # Whether this run has asked the ring for a newer edition before signing.
         self._served: PublishedEdition | None = None  # The edition that this run has been allowed to serve.
@@ -236,7 +248,6 @@ class PublishTask(SeedingTask):
         listing = Listing(is_edition=bool(topic))
         with (
             self.client.seeds.serving(anthology, public=self.request.public),
-            vouching_for_seeds(self.client, edition),
             close_on_exit(
                 host, user.start_seeding(document, host.now, public=self.request.public, listing=listing)
             ) as seeding,
@@ -246,10 +257,15 @@ class PublishTask(SeedingTask):
             if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:
                 return newest
             try:
-                with close_on_exit(
-                    host, CataloguePointerAnnouncer(user, own, host.now, self.news.notify)
-                ) as announcer:
+                with (
+                    close_on_exit(
+                        host, CataloguePointerAnnouncer(user, own, host.now, self.news.notify)
+                    ) as announcer,
+                    TaskGroup(host) as group,
+                ):
                     self._announced = own, announcer, seeding
+                    self.desk = Desk(self.client, edition, own, catalogue.collections)
+                    group.spawn(self.desk, self.desk.run(self.emit_event, public=self.request.public))
                     while not seeding.findable:
                         await host.sleep(PUBLISH_POLL_INTERVAL_S)
                     self.news.notify()
@@ -265,7 +281,7 @@ class PublishTask(SeedingTask):
                             self.news.notify()
                     return await self._wait_for_newer_pointer(own)
             finally:
-                self._announced = None
+                self._announced = self.desk = None
 
     async def _wait_for_newer_pointer(self, own: SignedEditionPointer) -> SignedEditionPointer:
         """Goes on looking, since a mirror that has a newer edition may have been away at the start."""
@@ -322,6 +338,9 @@ class PublishTask(SeedingTask):
         if self.transfer.paused:
             obstacle = f"the publication is paused. Continue it with `lanternfish resume {self.id}`"
         return takedown.describe(self.client.choices.published_edition, obstacle)
+
+    def extra_summary(self) -> dict[str, Any]:
+        return {"mirrors": self.desk.describe() if self.desk else None}
 
     def _why_edition_is_withheld(self) -> str | None:
         edition = self.client.choices.published_edition

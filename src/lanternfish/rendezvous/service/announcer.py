@@ -409,6 +409,11 @@ class SharedRecord(PublishedDescriptor):
     ) -> None:
         super().__init__(announcer, uri, b"", True, on_stored)
         self.publish(record, now)
+        announcer.directory_client.listeners.append(self.reassign_ring_relays)
+
+    def close(self, now: float) -> None:
+        self.announcer.directory_client.listeners.remove(self.reassign_ring_relays)
+        super().close(now)
 
     def claim_at(self, topic: Topic, relay: Relay) -> bytes:
         return shared_claim(topic.position, self.encrypted_for_topic(topic))

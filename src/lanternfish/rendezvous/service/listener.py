@@ -395,7 +395,9 @@ class OfferedCollection:
         self._announced: object = None
         self._closed = False
         self._is_origin = complete and not listing.is_mirrored
-        self._stands_by = listing.is_mirrored or listener._public  # Once it is whole, it needs no turn to bid.
+        self._stands_by = (
+            listing.is_mirrored or listener._public
+        )  # Once it is whole, it needs no turn to bid.
         self._turns: CopyTurns | None = None  # Made when a download that is not an origin has finished.
         self._timer = listener._host.timer(self._update, now)
 

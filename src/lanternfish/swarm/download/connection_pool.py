@@ -8,7 +8,7 @@ from typing import Protocol
 
 from lanternfish.crypto import derive_key
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.host import Host
+from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous import Connection
@@ -96,6 +96,7 @@ class ConnectionPool(ChunkRouter):
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
         # If set, only peers are used whose key and voucher it accepts. Their greetings have no manifest.
         self.check_voucher: VoucherCheck | None = None
+        self.on_remark: Callable[[DownloadConnection, bytes], object] = no_op_callback
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
@@ -438,6 +439,9 @@ class ConnectionPool(ChunkRouter):
         self._owner.on_holdings(connection, now)
 
     def _on_news(self, connection: DownloadConnection, message: bytes, now: float) -> None:
+        if message[0] == messages.SeederMessage.REMARK and self.check_voucher:
+            self.on_remark(connection, message[1:])
+            return
         if not connection.peer.admit_holdings_message(now):
             self._host.drops["too much news"] += 1
             self.drop_connection(connection, now)

@@ -1,14 +1,16 @@
 """The seeder's end of one connection: serves requested chunks, and announces changes in its pieces."""
 
 import math
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
-from lanternfish.host import Host, TokenBucket, evict_oldest_entries
+from lanternfish.host import Host, Task, TokenBucket, evict_oldest_entries
 from lanternfish.onion.layers import MAX_DEFERENCE
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
+from lanternfish.swarm.conversation import MAX_UNREAD_REMARKS, BrokenOffError, Conversation
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
 from lanternfish.swarm.packed_parcel import LabelledChunks
 from lanternfish.swarm.upload.chunk_supply import ChunkRun, ChunkSupply, UnsentChunks, cut_runs
@@ -63,6 +65,7 @@ class UploadConnection(ChunkSupply):
         *,
         on_introduction: Callable[[bytes, float], None],
         on_close: Callable[["UploadConnection", float], None],
+        converse: Callable[[Conversation], Awaitable[None]],
         served: ServedContent,
         uplink_wait_s: Callable[[float], float],
     ) -> None:
@@ -78,6 +81,9 @@ class UploadConnection(ChunkSupply):
         self._on_introduction = on_introduction
         self._introductions = TokenBucket(INTRODUCTION_BURST_PER_CONNECTION)
         self._on_close = on_close
+        self._converse = converse
+        self._talk: tuple[Conversation, Task] | None = None  # A connection carries one conversation at most.
+        self._remarks: deque[bytes] = deque(maxlen=MAX_UNREAD_REMARKS)
         self._count = partial(served.count_chunks, hello.token)
         self._plain_only: dict[int, None] = {}  # The parcels whose latest request forbids packing.
         # The bitset of chunks cancelled since the send queue was last purged, by parcel.
@@ -87,7 +93,7 @@ class UploadConnection(ChunkSupply):
         self._closed = False
         self._watched = hello.watch
         self._advertised = messages.read_seeder_greeting(established.greeting) & piece_reader.everything
-        self._seeds = hello.seeds
+        self.seeds = hello.seeds
         self._knows_taken = 0
         self._full_message_due = False
         self._said_full_at = -math.inf
@@ -185,6 +191,8 @@ class UploadConnection(ChunkSupply):
             self._closed = True
             self._take_back(lambda number: messages.FULL_BITSET)
             self._purge_timer.close()
+            if self._talk:
+                self._talk[1].cancel(now)
             self._sender.close()
             self.circuit.close(now)
             self._on_close(self, now)
@@ -223,6 +231,8 @@ class UploadConnection(ChunkSupply):
                     # A repeated WATCH makes the seeder announce all its pieces again, because messages on
                     # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
+                case DownloaderMessage.REMARK:
+                    self._hear(reader)
                 case DownloaderMessage.INTRODUCE:
                     if self._introductions.try_take(MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, now):
                         self._on_introduction(reader.read_remaining(), now)
@@ -234,6 +244,25 @@ class UploadConnection(ChunkSupply):
         else:
             self._refill(now)
             self._sender.notify_data_ready(now)
+
+    def _hear(self, remark: Reader) -> None:
+        async def converse() -> None:
+            try:
+                await self._converse(conversation)
+            except (BrokenOffError, Malformed):
+                self._talk = None
+                self.close(self._host.now)
+
+        if not self._talk:
+            conversation = Conversation(self._host, self._say)
+            self._talk = conversation, self._host.spawn(converse())
+        self._talk[0].deliver(remark)
+
+    def _say(self, remark: bytes) -> None:
+        self._remarks.append(bytes([SeederMessage.REMARK]) + remark)
+        self._announcement_due = True
+        self.asked_at = self.served_at = self._host.now
+        self._sender.notify_data_ready(self._host.now)
 
     def _want(self, spans: list[tuple[int, int]]) -> None:
         for flagged, chunks in spans:
@@ -333,7 +362,7 @@ class UploadConnection(ChunkSupply):
         self._remove_request(number, chunks | ~real)
         # A parcel is marked as taken when its chunks are queued, and not when it is requested, because a new
         # connection cancels most of its first requests.
-        if self._seeds:
+        if self.seeds:
             self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
             self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
         packed_chunks = parcel[0] if isinstance(parcel, LabelledChunks) else 0
@@ -345,6 +374,8 @@ class UploadConnection(ChunkSupply):
         self._count(number, self._add_runs(runs), packed_chunks)
 
     def _next_announcement(self, now: float) -> bytes | None:
+        if self._remarks:
+            return self._remarks.popleft()
         held = self._piece_reader.held
         for kind, changed in (
             (SeederMessage.LACK, self._advertised & ~held),

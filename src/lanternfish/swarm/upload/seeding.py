@@ -2,8 +2,9 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import asdict
+from functools import partial
 from typing import Any
 
 from lanternfish.host import Host, TokenBucket, no_op_callback
@@ -14,9 +15,12 @@ from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.service import UNLISTED, Listing, SeederListener
 from lanternfish.store import PieceSource
 from lanternfish.swarm import messages
+from lanternfish.swarm.conversation import BrokenOffError, Conversation
 from lanternfish.swarm.messages import DownloaderHello
 from lanternfish.swarm.upload.connection import UploadConnection
+from lanternfish.swarm.upload.crowds import CROWDED_UPLINK_FRACTION, Crowds
 from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
+from lanternfish.swarm.upload.read_through import ProofReader
 from lanternfish.swarm.upload.served_content import ServedContent
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire import Malformed
@@ -68,6 +72,9 @@ FULL_UPLINK_FRACTION = 0.95
 # Downloaders are told only after this long, since a crowd's first requests briefly fill any uplink.
 SAY_FULL_AFTER_S = 2.0
 
+# While a publisher calls for mirrors, a download that passes nothing on gets this part of a usual share.
+NON_SEEDER_WEIGHT_DURING_CALL = 1 / 8
+
 UPLOAD_REVIEW_INTERVAL_S = 0.25
 UPLINK_CHECK_INTERVAL_S = 0.7
 DAMAGE_REPORT_INTERVAL_S = 2.0
@@ -87,6 +94,8 @@ class Seeder:
         self.cache = ParcelCache()
         # Set by a publisher. It returns its signature for a seeding of its catalogue, or else nothing.
         self.voucher_for: Callable[[Seeding], bytes] | None = None
+        self.proofs = ProofReader(host)
+        self.crowds: Crowds[Seeding] = Crowds()
         self._uplink = uplink
         self.uplink_wait_s = uplink.estimator.line.longest_wait_s
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
@@ -124,6 +133,8 @@ class Seeder:
 
     def remove(self, connection: UploadConnection) -> None:
         del self._connections[connection]
+        if not self._connections:
+            self.crowds = Crowds()
 
     def _eviction_candidate(self, token: bytes, now: float) -> UploadConnection | None:
         if not self._connections:
@@ -152,12 +163,19 @@ class Seeder:
             connection.report_rate(now)
         if now >= self._uplink_check_at:
             sent, self._sent_bytes = self._uplink.sent_bytes - self._sent_bytes, self._uplink.sent_bytes
-            self._is_uplink_full = sent > FULL_UPLINK_FRACTION * self._uplink.rate * (
-                now - self._uplink_check_at + UPLINK_CHECK_INTERVAL_S
-            )
+            elapsed_s = now - self._uplink_check_at + UPLINK_CHECK_INTERVAL_S
+            self._is_uplink_full = sent > FULL_UPLINK_FRACTION * self._uplink.rate * elapsed_s
             self._uplink_check_at = now + UPLINK_CHECK_INTERVAL_S
             if not self._is_uplink_full:
                 self._had_room_at = now
+            if self.voucher_for:
+                busy = {
+                    one.token: (seeding, one.seeds)
+                    for one, seeding in self._connections.items()
+                    if one.has_pending_requests
+                }
+                is_taken = sent > CROWDED_UPLINK_FRACTION * self._uplink.rate * elapsed_s
+                self.crowds.review(busy.values(), is_taken, UPLINK_CHECK_INTERVAL_S)
             while (
                 sum(connection.unacknowledged_chunks for connection in self._connections)
                 > MAX_CHUNKS_IN_FLIGHT
@@ -189,7 +207,9 @@ class Seeder:
                 if connection.has_pending_requests
             )
             for connection, relative_weight in zip(connections, weights, strict=True):
-                connection.circuit.weight = relative_weight / max(relative_weight, total)
+                gives_way = self._connections[connection].is_calling and not connection.seeds
+                share = NON_SEEDER_WEIGHT_DURING_CALL if gives_way else 1
+                connection.circuit.weight = share * relative_weight / max(relative_weight, total)
 
 
 def _pass_on_rate(connections: list[UploadConnection], now: float) -> None:
@@ -245,6 +265,9 @@ class Seeding:
         # False while a catalogue may have withdrawn the collection. It stays announced, but nobody is served.
         self.may_serve: Callable[[], bool] = always
         self.has_lost_files = False
+        self.is_calling = False  # Set by a publisher while mirrors are to be served first.
+        # Talks to a downloader that makes a remark. Only a seeding with a voucher ever does.
+        self.converse: Callable[[Conversation], Awaitable[None]] = partial(seeder.proofs.read_through, source)
         self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
         self.on_closed: Callable[[float], object] = no_op_callback
         self.findable = (
@@ -393,15 +416,21 @@ class Seeding:
             now,
             on_introduction=self._on_introduction,
             on_close=self._on_close,
+            converse=self._converse,
             served=self.served,
             uplink_wait_s=self._seeder.uplink_wait_s,
         )
         if all(other.token != connection.token for other in self._connections):
             # The cache is cleared for each new downloader, so that everything it receives is read from disk
-            # after it connected. A mirror may delete its own copy on the evidence of what this seeder serves.
+            # after it connected, and nothing that has since been deleted.
             self._piece_reader.clear_cache()
         self._connections.append(connection)
         self._seeder.add(connection, self, now)
+
+    async def _converse(self, conversation: Conversation) -> None:
+        if not (self._seeder.voucher_for and self._seeder.voucher_for(self)):
+            raise BrokenOffError
+        await self.converse(conversation)
 
     def _on_introduction(self, introduction: bytes, now: float) -> None:
         if self._introductions.try_take(MAX_INTRODUCTIONS_PER_COLLECTION_PER_S, now):

@@ -1,0 +1,151 @@
+"""What mirrors tell a publisher's desk about their copies, and what the publisher concludes from that.
+
+report    = mirror's key (32) | edition's version (8) | size (2) | bitset of entries (size)
+challenge = nonce (16) | for each piece: entry (3) | piece (3)
+response  = signature (64) | for each piece: proof (16)
+verdict   = seconds until the next report (2)
+"""
+
+import hashlib
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from functools import reduce
+from operator import or_
+from typing import Any
+
+from lanternfish.archive.pointer import CatalogueUri, format_version_date, readable_fingerprint
+from lanternfish.archive.publisher import InMemoryEditionSource
+from lanternfish.host import evict_oldest_entries
+from lanternfish.runtime.units import format_size
+from lanternfish.swarm import bits
+
+CHALLENGE_NONCE_SIZE = PROOF_SIZE = 16
+CHALLENGED_PIECES = 8
+BITSET_SIZE_BYTES = 2
+INDEX_BYTES = 3
+CONVERSATION_PATIENCE_S = 30.0
+
+NAMED_REPORT_INTERVAL_S = 60
+# Strangers report at least this far apart, and so much further that all together make one visit in this time.
+MIN_STRANGER_REPORT_INTERVAL_S, SECONDS_PER_STRANGER = 120, 3
+REPORT_LIFETIME_INTERVALS = 2.5
+MAX_STRANGERS = 2000  # Beyond this many reports, the oldest stranger's is forgotten.
+MAX_REPORT_LIFETIME_S = REPORT_LIFETIME_INTERVALS * SECONDS_PER_STRANGER * MAX_STRANGERS
+
+
+def desk_of(uri: CatalogueUri) -> InMemoryEditionSource:
+    """Returns a tiny collection that only the publisher seeds, so that mirrors need not search for it."""
+    return InMemoryEditionSource(b"lanternfish desk" + uri.key)
+
+
+def name_of_mirror(key: bytes) -> str:
+    return readable_fingerprint(b"lanternfish mirror" + key)
+
+
+def proof_of(challenge: bytes, key: bytes, parcel: bytes) -> bytes:
+    return hashlib.sha256(challenge + key + parcel).digest()[:PROOF_SIZE]
+
+
+def response_bytes_to_sign(desk_key: bytes, report: bytes, challenge: bytes) -> bytes:
+    return b"lanternfish report" + hashlib.sha256(desk_key + challenge + report).digest()
+
+
+@dataclass(frozen=True, slots=True)
+class _Report:
+    """The entries that one mirror has shown that it holds."""
+
+    entries: int  # A bitset.
+    since: float  # When it first held all of those.
+    made_at: float
+    lapses_at: float
+
+
+class Custody:
+    """The reports that a publisher has accepted for one edition. Times are Unix times."""
+
+    def __init__(self, sizes: Sequence[int]) -> None:
+        self._sizes = sizes
+        self._reports: dict[str, _Report] = {}
+        self._totals: dict[int, int] = {}
+
+    def __len__(self) -> int:
+        return len(self._reports)
+
+    def accept(self, name: str, entries: int, named: Collection[str], now: float) -> int:
+        """Records a report whose challenge was answered. Returns the seconds until the next is due."""
+        self._forget_lapsed(now)
+        interval = max(MIN_STRANGER_REPORT_INTERVAL_S, SECONDS_PER_STRANGER * len(self))
+        interval = NAMED_REPORT_INTERVAL_S if name in named else interval
+        last = self._reports.pop(name, None)
+        since = last.since if last and not entries & ~last.entries else now
+        self._reports[name] = _Report(entries, since, now, now + REPORT_LIFETIME_INTERVALS * interval)
+        for stranger in [one for one in self._reports if one not in named][:-MAX_STRANGERS]:
+            del self._reports[stranger]
+        return interval
+
+    def reject(self, name: str) -> None:
+        self._reports.pop(name, None)
+
+    def describe(self, named: Mapping[str, str], now: float) -> dict[str, Any]:
+        """`named` has the label of each mirror that the publisher has named. docs/api.md lists the fields."""
+        self._forget_lapsed(now)
+        ours = sorted(
+            (one for name, one in self._reports.items() if name in named), key=lambda one: one.since
+        )
+        kept, since = 0, None
+        for report in ours:
+            kept, since = kept | report.entries, report.since if report.entries & ~kept else since
+        held = reduce(or_, (one.entries for one in self._reports.values()), 0)
+        found: dict[str, Any] = {
+            "safe": kept.bit_count() == len(self._sizes) > 0,
+            "since": since and int(since),
+            "collections": len(self._sizes),
+            "total_bytes": self._bytes_of(bits.lowest_n_bits(len(self._sizes))),
+            "named_collections": kept.bit_count(),
+            "named_bytes": self._bytes_of(kept),
+            "held_collections": held.bit_count(),
+            "held_bytes": self._bytes_of(held),
+            "strangers": sum(bool(one.entries) for name, one in self._reports.items() if name not in named),
+            "named": [self._describe_mirror(name, label) for name, label in named.items()],
+        }
+        return found | {"message": _verdict(found)}
+
+    def _describe_mirror(self, name: str, label: str) -> dict[str, Any]:
+        report = self._reports.get(name)
+        return {
+            "name": name,
+            "label": label,
+            "collections": report.entries.bit_count() if report else 0,
+            "bytes": self._bytes_of(report.entries) if report else 0,
+            "since": report and int(report.since),
+            "reported": report and int(report.made_at),
+        }
+
+    def _bytes_of(self, entries: int) -> int:
+        """The page asks every second, and an edition can have 100,000 entries."""
+        if entries not in self._totals:
+            runs = bits.set_bit_runs(entries)
+            evict_oldest_entries(self._totals, 64)
+            self._totals[entries] = sum(sum(self._sizes[at : at + count]) for at, count in runs)
+        return self._totals[entries]
+
+    def _forget_lapsed(self, now: float) -> None:
+        self._reports = {name: one for name, one in self._reports.items() if now < one.lapses_at}
+
+
+def _verdict(found: dict[str, Any]) -> str:
+    def part(whose: str) -> str:
+        size, total = format_size(found[f"{whose}_bytes"]), format_size(found["total_bytes"])
+        return (
+            f"{found[f'{whose}_collections']:,} of {found['collections']:,} collections ({size} of {total})"
+        )
+
+    since = found["since"] and f" since {format_version_date(found['since'])}"
+    if found["safe"]:
+        return f"You can switch off now. Mirrors that you have named have held all of this edition{since}."
+    if not found["held_collections"]:
+        return "No mirror has shown that it holds any of this edition, so readers may need this computer."
+    named = f"Mirrors that you have named have held {part('named')}{since}." if since else ""
+    strangers = f"With mirrors that you have not named, which may leave at any time, {part('held')} are held."
+    is_more = found["held_collections"] > found["named_collections"]
+    return " ".join(filter(None, ["Readers may still need this computer.", named, strangers * is_more]))

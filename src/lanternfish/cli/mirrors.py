@@ -1,0 +1,72 @@
+"""The `catalogue mirrors` command, which tells a publisher whether it can switch off."""
+
+import time
+from typing import Any
+
+import click
+
+from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common
+from lanternfish.cli.output import describe_time, print_json, print_notice, print_result
+from lanternfish.cli.work import connect
+from lanternfish.runtime import Home, Refused, running_command_statuses
+from lanternfish.system.sockets import monotonic
+
+POLL_INTERVAL_S = 1.0
+NOT_PUBLISHING_MESSAGE = (
+    "Mirrors report only while your catalogue is being published. Run `lanternfish catalogue publish --keep`."
+)
+
+
+def find_report_on_mirrors(home: Home) -> dict[str, Any] | None:
+    return next(filter(None, (one.get("mirrors") for one in running_command_statuses(home))), None)
+
+
+@click.command()
+@click.option("--rely-on", metavar="NAME", help="Count on the mirror of this name from now on.")
+@click.option("--label", default="", help="What to call that mirror, such as whose it is.")
+@click.option("--forget", metavar="NAME", help="Undo a --rely-on.")
+@click.option(
+    "--wait", type=DURATION_PARAM_TYPE, help="Wait this long until you can switch off, and fail otherwise."
+)
+@common
+def mirrors(
+    common: CommonOptions, rely_on: str | None, label: str, forget: str | None, wait: float | None
+) -> None:
+    """Show what mirrors hold of your catalogue, and whether you can switch off."""
+    from lanternfish.library.requests import NameMirror
+
+    if label and rely_on is None:
+        raise click.UsageError("Say with --rely-on which mirror the label is for.")
+    changes = [NameMirror(forget, forget=True)] if forget is not None else []
+    changes += [NameMirror(rely_on, label)] if rely_on is not None else []
+    if changes:
+        with connect(common, "catalogue", needs_network=False) as node:
+            for change in changes:
+                node.send_request(change)
+    deadline = monotonic() + (wait or 0)
+    while not ((found := find_report_on_mirrors(common.home)) and found["safe"]) and monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_S)
+    if found:
+        (print_json if common.json else _show)(found)
+    elif changes and wait is None:
+        print_notice(f"That is noted. {NOT_PUBLISHING_MESSAGE}")
+    else:
+        raise Refused(NOT_PUBLISHING_MESSAGE)
+    if wait is not None and found and not found["safe"]:
+        raise Refused("The mirrors that you rely on do not hold all of this edition yet.")
+
+
+def _show(found: dict[str, Any]) -> None:
+    print_result(found["message"])
+    for one in found["named"]:
+        holds = "has not reported lately"
+        if one["reported"]:
+            holds = f"holds {one['collections']:,} of {found['collections']:,} collections"
+            holds += f" since {describe_time(one['since'])}, as of {describe_time(one['reported'])}"
+        print_result(f"  {one['name']}{f' ({label})' if (label := one['label']) else ''} {holds}")
+    if found["strangers"]:
+        print_result(f"  Other mirrors: {found['strangers']:,}")
+    if found["calling_for"]:
+        print_result(f"  Calling mirrors to a crowd at: {', '.join(found['calling_for'])}")
+    if not found["named"]:
+        print_notice("Ask a mirror's operator for its name, and give that to --rely-on.")

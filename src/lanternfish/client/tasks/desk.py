@@ -1,0 +1,156 @@
+"""The publisher's side of its mirrors: it summons them, challenges their reports, and calls them to crowds.
+
+The publisher dials nobody. Mirrors come to its desk, as readers come to a collection.
+"""
+
+import contextlib
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from lanternfish.archive import custody
+from lanternfish.archive.catalogue import CatalogueEntry
+from lanternfish.archive.notices import NOTICE_NONCE_SIZE, Notice
+from lanternfish.archive.pointer import EDITION_VERSION_BYTES, SignedEditionPointer
+from lanternfish.archive.signer import CatalogueSigner
+from lanternfish.client.events import CustodyChanged, Event
+from lanternfish.client.seeds import SeedingContext
+from lanternfish.client.task import close_on_exit
+from lanternfish.client.tasks.announcing import announce_record
+from lanternfish.client.tasks.calling import Caller
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, verify_signature
+from lanternfish.host import TaskGroup
+from lanternfish.library import keys
+from lanternfish.library.records import PublishedEdition, hashed_record_key
+from lanternfish.rendezvous.service import Listing
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import StoreError
+from lanternfish.swarm import bits
+from lanternfish.swarm.conversation import BrokenOffError, Conversation
+from lanternfish.swarm.upload import Seeding
+
+CUSTODY_REVIEW_INTERVAL_S = 2.0
+
+
+class Desk:
+    """Deals with the mirrors of one edition while `run` runs."""
+
+    def __init__(
+        self,
+        client: SeedingContext,
+        edition: PublishedEdition,
+        pointer: SignedEditionPointer,
+        entries: Sequence[CatalogueEntry],
+    ) -> None:
+        self._client = client
+        self._host = client.host
+        self._edition = edition
+        self._pointer = pointer
+        self._entries = entries
+        self._custody = custody.Custody([entry.bytes for entry in entries])
+        self._seeding: Seeding | None = None
+        self._caller: Caller | None = None
+
+    def describe(self) -> dict[str, Any]:
+        called = [seeding.manifest.name for seeding in (self._caller.called if self._caller else ())]
+        named = self._client.choices.current_settings.named_mirrors
+        return self._custody.describe(named, self._host.unix_time(self._host.now)) | {"calling_for": called}
+
+    async def run(self, tell: Callable[[Event], object], *, public: bool) -> None:
+        """If the key cannot be read, it does nothing, and mirrors just keep their copies."""
+
+        def load() -> CatalogueSigner:
+            keys.require_key_of_edition(home, self._edition.link)
+            return keys.load_or_create_signer(home)
+
+        host, user, home = self._host, self._client.user_node, self._client.library.home
+        try:
+            signer = await host.await_blocking_job("library", load)
+        except (OSError, Refused, StoreError):
+            return
+        with contextlib.ExitStack() as held:
+            user.vouch_with(partial(self._voucher_for, signer))
+            held.callback(user.vouch_with, None)
+            desk = user.start_seeding(
+                custody.desk_of(signer.uri), host.now, public=public, listing=Listing(is_edition=True)
+            )
+            self._seeding = held.enter_context(close_on_exit(host, desk))
+            desk.is_reported, desk.converse = False, partial(self._hear_report, desk.key)
+            summons = Notice.sign(signer, 0, host.random.randbytes(NOTICE_NONCE_SIZE))
+            held.enter_context(close_on_exit(host, announce_record(user, signer.uri, summons)))
+            self._caller = Caller(user, signer, self._pointer.edition, self._custody.__len__)
+            group = held.enter_context(TaskGroup(host))
+            group.spawn(self._caller, self._caller.run())
+            await self._tell_changes(tell)
+
+    async def _tell_changes(self, tell: Callable[[Event], object]) -> None:
+        was_safe = False
+        while True:
+            await self._host.sleep(CUSTODY_REVIEW_INTERVAL_S)
+            if (found := self.describe())["safe"] != was_safe:
+                was_safe = found["safe"]
+                tell(CustodyChanged(self._edition.link, was_safe, found["message"]))
+
+    def _voucher_for(self, signer: CatalogueSigner, seeding: Seeding) -> bytes:
+        """Signs only for what the catalogue has listed. The home's other seeding must stay unrelated."""
+        uri = seeding.manifest.uri
+        is_ours = seeding is self._seeding or seeding in self._listed_seedings(str(uri))
+        return signer.vouch_for_seeder(uri, seeding.key) if is_ours else b""
+
+    def _listed_seedings(self, link: str) -> list[Seeding]:
+        seeds, choices, found = self._client.seeds, self._client.choices, []
+        for root in seeds.roots_of(link):
+            seed, path = seeds.get(root, link), choices.paths.get(hashed_record_key(root))
+            is_listed = path and any(one.listed and one.link == link for one in path.links)
+            if is_listed and seed and seed.seeding and choices.overlaps_edition(root):
+                found.append(seed.seeding)
+        return found
+
+    async def _hear_report(self, desk_key: bytes, mirror: Conversation) -> None:
+        head = await mirror.listen(custody.CONVERSATION_PATIENCE_S)
+        key, version = head.take(KEY_SIZE), head.uint(EDITION_VERSION_BYTES)
+        size, claims = head.uint(custody.BITSET_SIZE_BYTES), head.read_remaining()
+        if version != self._pointer.version or size != -(-len(self._entries) // 8):
+            raise BrokenOffError
+        while len(claims) < size:
+            claims += (await mirror.listen(custody.CONVERSATION_PATIENCE_S)).read_remaining()
+        entries = int.from_bytes(claims, "little") & bits.lowest_n_bits(len(self._entries))
+        drawn = await self._draw_pieces(entries)
+        challenge = self._host.random.randbytes(custody.CHALLENGE_NONCE_SIZE)
+        challenge += b"".join(number.to_bytes(custody.INDEX_BYTES) for place in drawn for number in place)
+        mirror.say(challenge)
+        response = await mirror.listen(custody.CONVERSATION_PATIENCE_S)
+        signed = custody.response_bytes_to_sign(desk_key, claims, challenge)
+        if not verify_signature(key, signed, response.take(SIGNATURE_SIZE)):
+            raise BrokenOffError
+        name, now = custody.name_of_mirror(key), self._host.unix_time(self._host.now)
+        if response.read_remaining() != b"".join(
+            custody.proof_of(challenge, key, one) for one in drawn.values()
+        ):
+            self._custody.reject(name)
+            raise BrokenOffError
+        named = self._client.choices.current_settings.named_mirrors
+        mirror.say(self._custody.accept(name, entries, named, now).to_bytes(2))
+        self._client.news.notify()
+
+    async def _draw_pieces(self, entries: int) -> dict[tuple[int, int], bytes]:
+        """Reads random pieces of the claimed entries, with large ones as likely as they are large.
+
+        Raises BrokenOffError if there are such pieces, but the publisher can read none itself.
+        """
+        random, drawn, has_failed = self._host.random, {}, False
+        places = [at for start, count in bits.set_bit_runs(entries) for at in range(start, start + count)]
+        weights = [1 + self._entries[place].bytes for place in places]
+        for place in random.choices(places, weights, k=custody.CHALLENGED_PIECES) if places else ():
+            seeding = next(iter(self._listed_seedings(self._entries[place].link)), None)
+            try:
+                if not seeding:
+                    raise BrokenOffError
+                if count := seeding.manifest.piece_count:
+                    piece = random.randrange(count)
+                    [drawn[place, piece]] = await self._client.user_node.proofs.read(seeding.source, [piece])
+            except BrokenOffError:
+                has_failed = True
+        if has_failed and not drawn:
+            raise BrokenOffError
+        return drawn
