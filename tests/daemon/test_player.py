@@ -14,6 +14,7 @@ from aiohttp.test_utils import make_mocked_request
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.client.events import WaitingEvent
+from lanternfish.daemon import viewers as viewers_module
 from lanternfish.daemon.page.playback import (
     MAX_READ_AHEAD_PIECES,
     MIN_READ_AHEAD_PIECES,
@@ -342,6 +343,28 @@ def test_collections_that_nobody_seeds_keep_no_other_from_being_viewed(reader, l
     reader.sim.run(FIRST_TURN_S * (dead // MAX_ON_DEMAND_FETCHERS - 1) + 1)
     assert read(reader, link, 2) == FILES["c.wav"]
     assert len(reader.client.one_shot_tasks) <= MAX_ON_DEMAND_FETCHERS
+
+
+@pytest.mark.parametrize("had_an_outage", [False, True])
+def test_collections_in_constant_demand_keep_no_other_from_its_turn(owner, reader, link, had_an_outage):
+    async def insist(link):
+        async def dawdle(viewer, patience):
+            await viewer.fetch_manifest(patience)
+            viewers._wanted[link]._heard_at = host.now
+            await host.sleep(1)
+
+        while True:
+            await viewers.ask(link, None, dawdle, 30)
+
+    host, viewers = reader.client.host, reader.api.player._viewers
+    viewers.places = 1
+    busy = owner.do("share", path=str(put(owner.folder / "busy", {"a": b"a"})))["link"]
+    for _ in range(2):
+        host.spawn(insist(busy))
+    reader.call("list")
+    reader.sim.run(10)
+    viewers._wanted[link] = viewers_module._Wanted(empty_turns=5 * had_an_outage)
+    assert reader.run(viewers.ask(link, None, lambda viewer, left: viewer.fetch_manifest(left), 30))
 
 
 def test_a_read_that_has_lost_its_place_ends_when_its_seeder_returns(owner, reader, link):

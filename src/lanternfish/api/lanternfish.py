@@ -70,6 +70,7 @@ from lanternfish.library.requests import (
     MirrorCatalogueRequest,
     NameMirror,
     PrioritiseDownload,
+    PruneMirror,
     PublishCatalogueRequest,
     Request,
     ServeHeldEdition,
@@ -320,6 +321,7 @@ class Lanternfish:
         to: StrPath = "mirror",
         *,
         disk: int | None = None,
+        keep: Sequence[str] = (),
         public: bool = False,
         progress: Callable[[Progress], object] | None = None,
         waiting: Callable[[WaitingEvent], object] | None = None,
@@ -329,10 +331,21 @@ class Lanternfish:
         Until `close`, the mirror goes on seeding, and follows new editions. `progress` is called with the
         figures of each collection in turn.
         """
-        request = MirrorCatalogueRequest(normalise_catalogue_link(link), absolute(to), bool(public), disk)
+        names = (keep,) if isinstance(keep, str) else tuple(keep)
+        request = MirrorCatalogueRequest(
+            normalise_catalogue_link(link), absolute(to), bool(public), disk, names
+        )
         mirrored = self._perform(checked(request), progress, waiting)
         assert isinstance(mirrored, MirrorUpToDate)
         return mirrored.edition
+
+    def prune(
+        self, link: str, to: StrPath = "mirror", *, confirm: str | None = None, also: Sequence[StrPath] = ()
+    ) -> dict[str, Any]:
+        """Returns a mirror's old copies. With their code, it deletes duplicates and the files in `also`."""
+        request = PruneMirror(link, absolute(to), confirm, tuple(map(absolute, also)))
+        found: dict[str, Any] = self._node.send_request(checked(request))
+        return found
 
     def serve_edition(self, link: str, edition: int) -> None:
         """Lets mirrors serve the edition that the home has, although a newer one may have withdrawn files."""

@@ -4,7 +4,7 @@
     DIR/ID.withdrawn/NAME              the same copy, while the mirror checks that its publisher has it
     DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID but did not make it, so none may delete it
-    DIR/.mirror/CATALOGUE-ID.leaving   the publisher has served every piece, and deletion has begun
+    DIR/.mirror/CATALOGUE-ID.leaving   the publisher has verified every piece, and deletion has begun
     DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
     DIR/.mirror/CATALOGUE.limit        the disk limit that was last requested, which outlasts a home's restore
     DIR/.mirror/CATALOGUE.allHOME      that home mirrors the catalogue without a limit, so no other may delete
@@ -274,7 +274,7 @@ class MirrorFolder:
                 self._delete_empty_copy(place, uri, marked)
             else:
                 is_whole = bool(disk.stat(staging / "saved"))
-                if not (is_whole or uri in offered):  # It is stranded, and will not grow.
+                if uri not in offered:  # It will not grow, and may be unfinished or pruned.
                     entries = walk_folder_tree(disk, place)
                     size = min(size, sum(entry.size + FILE_OVERHEAD_BYTES for _, entry in entries))
                 found[uri] = MirroredCopy(size, is_whole, marked == [self._mark(place)] and not self.held_by)
@@ -405,6 +405,19 @@ class MirrorFolder:
                     if not self._has_data(place, staging):
                         destination.discard_partial_data()
 
+    def saved_copies(self) -> list[tuple[LocalCollection, bool]]:
+        """Returns this mirror's saved copies, each with whether it may delete that."""
+        found, marks = [], self._marks_by_place()
+        for name, marked in marks.items():
+            place = self._folder / name
+            is_served = any(mark.name.startswith(self.name) for mark in marked)
+            if is_served and (manifest := self._manifest(place)) and self.is_recorded_as_saved(manifest.uri):
+                copy = LocalCollection(
+                    join_manifest_path(place, manifest.name), manifest, range(len(manifest.files))
+                )
+                found.append((copy, marked == [self._mark(place)]))
+        return [(copy, False) for copy, _ in found] if self._mark_of_unlimited_mirror() else found
+
     def trim_stranded_copy(self, uri: ShareUri) -> None:
         """Deletes the incomplete files of a copy that is never to be finished. Its complete files stay."""
         disk, place = self._disk, self.folder_of_copy(uri)
@@ -443,8 +456,7 @@ class MirrorFolder:
     def delete_marked_copy(self, uri: ShareUri) -> None:
         """Deletes a copy that was marked for deletion.
 
-        The caller must have received every piece of the collection from another seeder since
-        `mark_for_deletion`.
+        The publisher must have verified every piece of its own copy since `mark_for_deletion`.
         """
         disk, place = self._disk, self.folder_of_copy(uri)
         self._require_ours(place)

@@ -46,8 +46,8 @@ class MirrorEditionDeduplicator:
             join_manifest_path(self._disk.resolve(self._folder / place.decode()), name), self._disk
         )
 
-    def record_and_deduplicate(self, path: Path) -> None:
-        """Records a newly saved copy as the latest edition, and hard-links its unchanged files.
+    def record_and_deduplicate(self, path: Path, *, is_latest: bool = True) -> None:
+        """Hard-links the files that a saved copy shares with the latest edition, whose place it may take.
 
         On a file system without hard links, each edition keeps its own files.
         """
@@ -60,6 +60,8 @@ class MirrorEditionDeduplicator:
         if earlier:
             with contextlib.suppress(OSError):
                 self._store_once(earlier, new)
+        if not is_latest:
+            return
         place = path.parent.name.encode()
         disk.make_folder(note.parent)
         disk.write(note, 0, place, len(place))

@@ -134,6 +134,7 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         self.disk = disk
         self._random = random
         self.estimates: dict[CollectionKeyT, DemandEstimate] = {}
+        self.named: Collection[CollectionKeyT] = ()  # What the operator wants held, before anything else.
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
         self._deletable_bytes = 0.0
         self._charged: dict[CollectionKeyT, int] = {}  # What the last plan has taken from that allowance.
@@ -272,6 +273,9 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         # then never displaces another, and the reserved space is not spent on copies that are popular enough
         # to be kept anyway.
         scarce = [key for key in reversed(scarce) if key in held] + [key for key in scarce if key not in held]
-        fill(scarce, DISK_FRACTION_FOR_RARE_COLLECTIONS * self.disk)
+        named = [key for key in ranked if key in self.named]
+        fill(named, self.disk)
+        reserved = sum(ideal.get(key, 0) for key in named) + DISK_FRACTION_FOR_RARE_COLLECTIONS * self.disk
+        fill(scarce, min(self.disk, reserved))
         fill(chain(wanted(upload), scarce), self.disk)
         return ideal

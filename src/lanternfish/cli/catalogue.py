@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish.cli import publishing
-from lanternfish.cli.mirrors import mirrors
+from lanternfish.cli.mirrors import mirrors, prune
 from lanternfish.cli.named_paths import WatchedPath
 from lanternfish.cli.options import (
     DURATION_PARAM_TYPE,
@@ -191,6 +191,9 @@ def serve(common: CommonOptions, which: str, edition: int) -> None:
     type=SIZE_PARAM_TYPE,
     help="The most space to use, such as 500GB. Scarce and popular collections come first.",
 )
+@click.option(
+    "--keep", metavar="NAME", multiple=True, help="With --disk, always hold this collection. Repeatable."
+)
 # `--public` lets a mirror take load off the relays. In a model, public mirrors of the most wanted collections
 # gave the network 1.2 to 1.3 times its capacity (journal/cheaper-bytes.md). It is off because it gives up the
 # mirror's anonymity. Turn it on for a mirror whose address need not be secret.
@@ -198,7 +201,13 @@ def serve(common: CommonOptions, which: str, edition: int) -> None:
 @common
 @limits
 def mirror(
-    common: CommonOptions, link: "CatalogueUri", to: Path, disk: int | None, public: bool, limits: "Limits"
+    common: CommonOptions,
+    link: "CatalogueUri",
+    to: Path,
+    disk: int | None,
+    keep: tuple[str, ...],
+    public: bool,
+    limits: "Limits",
 ) -> None:
     """Download and seed what a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.library.requests import MirrorCatalogueRequest
@@ -211,7 +220,7 @@ def mirror(
         elif event["event"] != "sharing":
             printer(event, now)
 
-    wanted = MirrorCatalogueRequest(str(link), os.path.abspath(to), public, disk)
+    wanted = MirrorCatalogueRequest(str(link), os.path.abspath(to), public, disk, keep)
     perform_transfers(common, "mirror", [wanted], limits, print_event_json if common.json else print_event)
 
 
@@ -363,7 +372,7 @@ def _time(version: int) -> int:
     return unix_time_of_version(version)
 
 
-for command in *publishing.COMMANDS, mirrors:
+for command in *publishing.COMMANDS, mirrors, prune:
     catalogue.add_command(command)
 
 COMMANDS = (catalogue,)

@@ -192,6 +192,7 @@ def list_(common: CommonOptions, links: bool) -> None:
             one.get("background") and one["kind"] == "get" and not one["saved"] and "In the background.",
             one["notice"],
             one.get("mirrors") and one["mirrors"]["message"],
+            one.get("served_bytes") and f"Served since it started: {format_size(one['served_bytes'])}.",
             one.get("mirror_name") and f"Its publisher can rely on it by the name {one['mirror_name']}.",
             _newer_edition(one, links),
             _check(one),

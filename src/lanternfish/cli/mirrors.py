@@ -1,14 +1,16 @@
-"""The `catalogue mirrors` command, which tells a publisher whether it can switch off."""
+"""The `catalogue` commands that tell a publisher whether it can switch off, and that prune a mirror."""
 
+import os
 import time
 from typing import Any
 
 import click
 
-from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common
+from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, read_link_argument
 from lanternfish.cli.output import describe_time, print_json, print_notice, print_result
-from lanternfish.cli.work import connect
+from lanternfish.cli.work import connect, is_attended
 from lanternfish.runtime import Home, Refused, running_command_statuses
+from lanternfish.runtime.units import format_size
 from lanternfish.system.sockets import monotonic
 
 POLL_INTERVAL_S = 1.0
@@ -70,3 +72,44 @@ def _show(found: dict[str, Any]) -> None:
         print_result(f"  Calling mirrors to a crowd at: {', '.join(found['calling_for'])}")
     if not found["named"]:
         print_notice("Ask a mirror's operator for its name, and give that to --rely-on.")
+
+
+@click.command()
+@click.argument("link")
+@click.option("--to", default="mirror", show_default=True, metavar="DIRECTORY", help="The mirror's folder.")
+@click.option("--also", metavar="FILE", multiple=True, help="Delete this possible last copy too. Repeatable.")
+@click.option("--confirm", metavar="CODE", help="Delete what was shown with this code.")
+@common
+def prune(common: CommonOptions, link: str, to: str, also: tuple[str, ...], confirm: str | None) -> None:
+    """Show the copies that a mirror's catalogue no longer lists, and delete what current copies also have."""
+    from lanternfish.library.requests import PruneMirror
+
+    def ask(code: str | None) -> dict[str, Any]:
+        with connect(common, "catalogue", needs_network=False) as node:
+            found: dict[str, Any] = node.send_request(PruneMirror(link, os.path.abspath(to), code, also))
+            return found
+
+    link, also = read_link_argument(link), tuple(map(os.path.abspath, also))
+    found = ask(confirm)
+    if common.json:
+        print_json(found)
+        return
+    for copy in found["copies"]:
+        print_result(copy["path"])
+        print_result(f"  Files that a current copy also has: {copy['duplicates']:,}")
+        for file in copy["last_copies"]:
+            fate = "to be deleted" if file["path"] in also else "stays unless you name it with --also"
+            print_result(f"  A possible last copy ({format_size(file['bytes'])}, {fate}): {file['path']}")
+    if confirm is None:
+        if not (also or any(copy["duplicates"] for copy in found["copies"])):
+            print_notice(
+                "There is nothing that a current copy also has." if found["copies"] else "No copy is old."
+            )
+            return
+        if not is_attended(common):
+            print_notice(f"Nothing has been deleted. To go ahead, add --confirm {found['code']}")
+            return
+        if not click.confirm("Delete them?", err=True):
+            return
+        found = ask(found["code"])
+    print_notice(f"Files deleted: {found['deleted']:,}.")

@@ -109,6 +109,7 @@ class Api:
         self.register_handler(self._await_takedown, AwaitTakedown)
         self.register_handler(self._await_mirrors, AwaitMirrors)
         self.register_handler(self._name_mirror, requests.NameMirror)
+        self.register_handler(self._prune, requests.PruneMirror)
         self.register_handler(self._export, ExportDescriptions)
         self.register_handler(self._back_up_key, requests.BackUpCatalogueKey)
         self.register_stream(
@@ -250,6 +251,11 @@ class Api:
         await self._client.run_library_transaction(
             partial(name_mirror, self._client.library.database, request)
         )
+
+    async def _prune(self, request: requests.PruneMirror) -> dict[str, Any]:
+        from lanternfish.client.tasks.pruning import prune
+
+        return await prune(self._client, request)
 
     async def _export(self, _: ExportDescriptions) -> str:
         from lanternfish.library.spreadsheets import export_descriptions

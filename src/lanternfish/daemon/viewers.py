@@ -1,6 +1,6 @@
 """Shares a few places among the collections that are being viewed through the network.
 
-Each viewer holds circuits open. It keeps its place while a request uses it and data arrives.
+Each viewer holds circuits open. While others wait, it keeps its place only for a turn.
 """
 
 import contextlib
@@ -18,11 +18,14 @@ from lanternfish.swarm.wait import WaitReason
 POLL_INTERVAL_S = 0.1
 # A viewer keeps its connections to seeders for this many seconds after its last read.
 ON_DEMAND_FETCHER_IDLE_TIMEOUT_S = 60
-# The most collections previewed at once. While all are receiving, a request for another waits.
+# The most collections previewed at once. A request for another waits for its turn.
 MAX_ON_DEMAND_FETCHERS = 4
 # A waiting collection takes the place of one that has received nothing for this long. The time doubles with
 # each turn that the waiting one has had in vain, so that on a slow network the turns become long enough.
 FIRST_TURN_S, MAX_TURN_DOUBLINGS = 10, 5
+# Once it has waited for that first time, it also takes the place of one that has had it for this long, and
+# has answered a request in it.
+FULL_TURN_S = 20
 
 ResultT = TypeVar("ResultT")
 
@@ -36,6 +39,8 @@ class _Wanted:
     asked_at: float = 0.0
     opened_at: float = 0.0
     empty_turns: int = 0
+    waiting_since: float = math.inf
+    has_answered: bool = False  # In its present turn.
     _chunks: int = 0
     _heard_at: float = -math.inf
 
@@ -48,7 +53,12 @@ class _Wanted:
     def close_viewer(self, now: float) -> None:
         if self.viewer:
             self.viewer.close(now)
-        self.viewer, self._chunks = None, 0
+        self.viewer, self._chunks, self.has_answered = None, 0, False
+
+    @property
+    def due_at(self) -> float:
+        """Turns in vain put a collection back in the queue, but only by a limited time."""
+        return self.waiting_since + FIRST_TURN_S * min(1, self.empty_turns)
 
 
 class Viewers:
@@ -87,7 +97,9 @@ class Viewers:
                 while (viewer := wanted.viewer or self._open(wanted, link, manifest)) or host.now < deadline:
                     try:
                         if viewer:
-                            return await question(viewer, max(0, deadline - host.now))
+                            answer = await question(viewer, max(0, deadline - host.now))
+                            wanted.has_answered |= wanted.viewer is viewer
+                            return answer
                     except Refused:
                         if wanted.viewer is viewer:  # It has failed, and has not merely lost its place.
                             wanted.close_viewer(host.now)
@@ -103,19 +115,28 @@ class Viewers:
     def _open(self, wanted: _Wanted, link: str, manifest: Manifest | None) -> OnDemandPieceFetcher | None:
         """Opens a viewer if this collection is the next in turn, and there is a place for it."""
         now, everyone = self._host.now, self._wanted.values()
-        waiting = (one for one in everyone if one.requests and not one.viewer)
-        if wanted is not min(waiting, key=lambda one: (one.empty_turns, one.opened_at)):
-            return None
-        if len(placed := [one for one in everyone if one.viewer]) >= self.places:
+        wanted.waiting_since = min(wanted.waiting_since, now)
+        waiting = [one for one in everyone if one.requests and not one.viewer]
+        placed, loser = [one for one in everyone if one.viewer], None
+        if len(placed) >= self.places:
             silences = {one: now - max(one.opened_at, one.heard_at(now)) for one in placed}
             loser = max(placed, key=lambda one: (not one.requests, silences[one]))
-            if loser.requests:
-                if silences[loser] < FIRST_TURN_S * 2**wanted.empty_turns:
-                    return None
+        if loser and loser.requests:
+            if heirs := [one for one in waiting if silences[loser] >= FIRST_TURN_S * 2**one.empty_turns]:
+                waiting = heirs
+            else:
+                served = (one for one in placed if one.has_answered and now > one.opened_at + FULL_TURN_S)
+                loser = min(served, key=lambda one: one.opened_at, default=None)
+                waiting = [one for one in waiting if loser and now > one.due_at + FIRST_TURN_S]
+        if wanted is not min(waiting, key=lambda one: one.due_at, default=None):
+            return None
+        if loser:
+            if loser.requests and silences[loser] >= FIRST_TURN_S:
                 loser.empty_turns = min(loser.empty_turns + 1, MAX_TURN_DOUBLINGS)
             loser.close_viewer(now)
             self._client.news.notify()
-        wanted.viewer, wanted.opened_at = OnDemandPieceFetcher(self._client, link, manifest), now
+        wanted.viewer = OnDemandPieceFetcher(self._client, link, manifest)
+        wanted.opened_at, wanted.waiting_since = now, math.inf
         return wanted.viewer
 
     def _forget_idle(self, now: float) -> None:

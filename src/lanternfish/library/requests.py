@@ -205,6 +205,16 @@ class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
     to: str
     public: bool = False
     disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_PARSED_SIZE_BYTES)] | None = None
+    keep: tuple[str, ...] = ()  # The names of the collections that it takes first, and never gives up.
+
+
+class PruneMirror(Request, tag="prune", frozen=True):
+    """Shows a mirror's old copies. With their code, it deletes their duplicates and the files in `also`."""
+
+    link: str
+    to: str
+    confirm: str | None = None
+    also: tuple[str, ...] = ()
 
 
 class SharePathsRequest(Request, tag="share_all", frozen=True):

@@ -376,6 +376,10 @@ class UserNode:
         seedings = (one for (seeded, _), one in self._seedings.items() if seeded == uri and not one.closed)
         return len({_place_of(one.source) for one in seedings if one.is_complete and not one.has_lost_files})
 
+    def whole_collections(self) -> set[ShareUri]:
+        seedings = (one for one in self._seedings.values() if not (one.closed or one.has_lost_files))
+        return {one.manifest.uri for one in seedings if one.is_complete}
+
     def _has_whole_copy(self) -> bool:
         return any(seeding.is_complete and not seeding.closed for seeding in self._seedings.values())
 

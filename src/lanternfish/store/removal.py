@@ -2,8 +2,8 @@
 
 A user's file is any file that has been at its final path in a collection, since it may have been edited, or
 be the last copy anywhere. `delete_if_copy_exists` deletes such a file only with proof that the same bytes
-exist elsewhere. Without proof it moves the file into `.lanternfish/replaced`, where the file stays until the
-user deletes it.
+exist elsewhere, or if its owner has named it. Without proof it moves the file into `.lanternfish/replaced`,
+where the file stays until the user deletes it.
 
 The program's own working files, such as drafts and records, go through `delete_working_files`, which refuses
 every other path. `tests/store/test_removal.py` fails if another module deletes or replaces a file directly.
@@ -29,21 +29,33 @@ class DuplicateFileEvidence:
     size: int
     root: bytes
     path: Path
+    may_be_hard_link: bool = False  # Whether `path` may be another name for the same stored bytes.
 
 
 @dataclass(frozen=True, slots=True)
 class OtherSeederEvidence:
-    """Evidence for deleting a file: its publisher has just served every piece with this size and root."""
+    """Evidence for deleting a file: its publisher has just verified every piece with this size and root."""
 
     size: int
     root: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class OwnersWord:
+    """No evidence of another copy: the owner has named this file, knowing that, and it must be unchanged."""
+
+    size: int
+    root: bytes
+
+
+Evidence = DuplicateFileEvidence | OtherSeederEvidence | OwnersWord
 
 
 def delete_if_copy_exists(
     disk: Disk,
     path: Path,
     *,
-    proof: DuplicateFileEvidence | OtherSeederEvidence | None = None,
+    proof: Evidence | None = None,
     aside: Path | None = None,
     link_via: Path | None = None,
 ) -> None:
@@ -92,11 +104,14 @@ def _replaced_folder_above(path: Path) -> Path:
     raise ValueError(f"a user's file may be moved only to a `replaced` folder, and {path.name} is in none")
 
 
-def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFileEvidence | OtherSeederEvidence) -> bool:
+def _proof_is_valid(disk: Disk, path: Path, proof: Evidence) -> bool:
     # On a case-insensitive file system, or through a symbolic link, the supposed duplicate may be the file
     # itself.
     if isinstance(proof, DuplicateFileEvidence) and (
-        disk.is_same_file(path, proof.path)
+        (
+            disk.is_same_file(path, proof.path)
+            and not (proof.may_be_hard_link and disk.has_other_hard_links(path))
+        )
         or not matches_merkle_root(disk, proof.path, proof.size, proof.root)
     ):
         return False

@@ -16,7 +16,7 @@ class BrokenOffError(Exception):
 
 
 class Conversation:
-    """One end of a conversation. A seeder's messages may be repeated or overtaken, so remarks are numbered."""
+    """One end of a conversation. A seeder's messages may be repeated or overtaken, so all are numbered."""
 
     def __init__(self, host: Host, send: Callable[[bytes], object], seeder_key: bytes = b"") -> None:
         self._send = send

@@ -10,6 +10,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
@@ -29,12 +30,12 @@ from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error, wait_until_writable
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
+from lanternfish.client.tasks.mirrored_copy import ServedTotal, watch_saved_copy
 from lanternfish.client.tasks.reporting import Reporter
-from lanternfish.client.tasks.saved_copy import find_gone_and_resized
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
 from lanternfish.crypto import derive_key
-from lanternfish.host import PathQueue, Semaphore, TaskGroup, no_op_callback
+from lanternfish.host import Host, PathQueue, Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import Manifest, ShareUri, shown
@@ -50,7 +51,6 @@ from lanternfish.store import (
     downloads_saved_in_folder,
     staging_folder_name,
 )
-from lanternfish.store.saved import LocalCollection
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import Download
 
@@ -63,8 +63,7 @@ MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
 # A mirror that may not serve stays announced for this long, since announcing a large one again takes hours.
 ANNOUNCED_WHILE_DARK_S = 60.0
-COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
-MAX_FILES_PER_PRESENCE_CHECK = 15_000  # Among all copies. With more, each file is looked for in its turn.
+UNSEEDED_EDITION_RETRY_S = 3600.0  # For an earlier edition that is allowed, and that nobody has sent.
 # A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
 MAX_TITLE_CHARS = 200
 UNANNOUNCED_CAUSE = "everything is saved, but readers cannot find this mirror yet. Seeding needs UDP"
@@ -73,6 +72,13 @@ UNANNOUNCED_CAUSE = "everything is saved, but readers cannot find this mirror ye
 def job_queue_of(folder: Path | str) -> str:
     """Each mirror folder has its own job queue, so that one whose disk hangs stops no other."""
     return PathQueue("mirror", folder)
+
+
+def home_mark(host: Host, uri: CatalogueUri) -> str:
+    """Tells this home's mirror of a catalogue from other homes' in the same folder."""
+    return derive_key(
+        host.persistent_secret(SAVED_SEEDER_SECRET_KEY), b"lanternfish mirror" + uri.key, 6
+    ).hex()
 
 
 class CatalogueMirror:
@@ -91,6 +97,7 @@ class CatalogueMirror:
         editions_queue: str = CATALOGUE_JOB_QUEUE,
         public: bool = False,
         limit: int | None = None,
+        keep: Collection[str] = (),
         is_limit_recorded: bool = False,
         is_private: Callable[[str], bool] = lambda link: False,
         has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
@@ -108,14 +115,14 @@ class CatalogueMirror:
         self.skipped: dict[str, str] = {}  # The names of those collections, by link.
         self._is_private = is_private
         self._has_private_file = has_private_file
-        self._make_room = make_room
+        self._make_room, self._keep = make_room, keep
         self._note_copy = note_copy
         self._note_origin = note_origin
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
-        self.listed: Sequence[
-            ShareUri
-        ] = ()  # The same, in the edition's order, and without earlier editions.
+        self.listed: Sequence[ShareUri] = ()  # The same, in the order of reports to the publisher.
         self.followed_version = 0
+        self.served = ServedTotal()
+        self._optional: set[ShareUri] = set()  # The earlier editions that it lacks. Perhaps everybody does.
         self._called: set[ShareUri] = set()  # The unfinished collections for which a crowd is waiting.
         self.title: str | None = None
         self.public = public
@@ -148,10 +155,7 @@ class CatalogueMirror:
         # The wanted collections that have no task yet, and those whose task has never had a slot.
         self._without_keeper: deque[ShareUri] = deque()
         self._before_first_turn: dict[ShareUri, None] = {}
-        home = derive_key(
-            user.host.persistent_secret(SAVED_SEEDER_SECRET_KEY), b"lanternfish mirror" + uri.key, 6
-        )
-        self._copies = MirrorFolder(disk, folder, uri, limit, home.hex())
+        self._copies = MirrorFolder(disk, folder, uri, limit, home_mark(user.host, uri))
         self._subscriptions = subscriptions
         self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (
@@ -196,7 +200,9 @@ class CatalogueMirror:
     def saved_and_wanted_bytes(self) -> tuple[int, int]:
         """The bytes that are stored of the collections that are wanted, and their total size."""
         sizes = {
-            uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
+            uri: self._sizes.get(uri, self._items[uri].bytes)
+            for uri in self._wanted
+            if uri in self._items and uri not in self._optional
         }
         whole = self._unchecked.union(self.saved)
         parts = self._stored_bytes | {
@@ -209,7 +215,8 @@ class CatalogueMirror:
     def is_complete(self) -> bool:
         if not self._wanted and self._curator and self._curator.is_empty_handed:
             return False
-        return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
+        optional = sum(uri in self._wanted for uri in self._optional)
+        return len(self.saved) + optional == len(self._wanted) and self.knows_what_it_wants
 
     @property
     def knows_what_it_wants(self) -> bool:
@@ -351,20 +358,21 @@ class CatalogueMirror:
             return is_replaced() or stands_in()
 
         self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
-        self._earlier = await self._earlier_editions_held(catalogue)
+        items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        earlier = {ShareUri.parse(item.link): item for item in catalogue.allowed_editions()}
+        self._optional = await self._lacking_among(earlier, items) - items.keys()
         self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
-        self.listed, self.followed_version = (
-            [ShareUri.parse(item.link) for item in catalogue.collections],
-            version,
-        )
-        self._items = dict(zip(self.listed, catalogue.collections, strict=True))
+        self._items, self._earlier, self.followed_version = items, earlier, version
+        self.listed = [
+            ShareUri.parse(item.link) for item in (*catalogue.collections, *catalogue.allowed_editions())
+        ]
         self._anthology.follow(catalogue, self._items, self._host.now)
         self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
         self.links = frozenset(item.link for item in self._items.values())
         self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
         if self._curator:
-            self._curator.set_candidate_collections(self._items, reserved=self._subscriber.edition_bytes)
+            self._curator.set_candidate_collections(self._items, self._subscriber.edition_bytes, self._keep)
         else:
             self.set_wanted_collections(sorted(self._items, key=lambda uri: uri not in self._unchecked))
         self._permit.served_version = version
@@ -404,20 +412,16 @@ class CatalogueMirror:
         known, resumed = self._subscriber.subscription, self._subscriber.resumed_version
         return [(name, None) for name in known.withdrawn_names] if known and 0 < resumed < version else []
 
-    async def _earlier_editions_held(self, catalogue: Catalogue) -> dict[ShareUri, CatalogueEntry]:
-        """Returns the earlier editions that the catalogue allows, and of which this mirror has a copy."""
-        if not (allowed := {ShareUri.parse(item.link): item for item in catalogue.allowed_editions()}):
-            return {}
-        # What has been withdrawn stops now, since the disk may hang.
-        self._keepers.cancel_all_except(
-            {*allowed, *(ShareUri.parse(one.link) for one in catalogue.collections)}
-        )
-        with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
-            return await self._host.await_blocking_job(
-                self.job_queue,
-                lambda: {uri: allowed[uri] for uri in filter(self._copies.is_recorded_as_saved, allowed)},
-            )
-        return {}
+    async def _lacking_among(
+        self, allowed: Collection[ShareUri], listed: Iterable[ShareUri]
+    ) -> set[ShareUri]:
+        """Returns those of an edition's allowed earlier editions of which this mirror has no copy."""
+        if allowed:  # What has been withdrawn stops now, since the disk may hang.
+            self._keepers.cancel_all_except({*allowed, *listed})
+            with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
+                find = partial(set[ShareUri], filterfalse(self._copies.is_recorded_as_saved, allowed))
+                return await self._host.await_blocking_job(self.job_queue, find)
+        return {*allowed}
 
     def _report_up_to_date(self, version: int) -> None:
         what = "All that is chosen for now" if self._curator else "Everything in this edition"
@@ -444,6 +448,8 @@ class CatalogueMirror:
                 self.saved.pop(uri, None)
                 self.stores.pop(uri, None)
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
+            if uri in self._optional and not self._stored_bytes.get(uri):
+                await self._host.sleep(UNSEEDED_EDITION_RETRY_S)
 
     async def _seed_read_only_copy(self, uri: ShareUri) -> bool:
         """Seeds a saved copy until its disk can be written again. Returns False if there is no such copy."""
@@ -459,11 +465,12 @@ class CatalogueMirror:
         seeding = self._user.start_seeding(
             copy, host.now, public=self.public, listing=MIRRORED, may_serve=self._permit.may_serve
         )
-        with close_on_exit(host, seeding):
+        with close_on_exit(host, seeding), self.served.counting(lambda: seeding):
             self._anthology.serve(seeding, host.now)
             self._sizes[uri] = copy.manifest.total_bytes
             self.saved[uri] = self.places[uri] = copy.path
             self.stores[uri] = copy
+            self._optional.discard(uri)
             self._news.notify()
             await wait_until_writable(host, self.job_queue, partial(self._copies.open_copy, uri))
         self._unchecked.add(uri)
@@ -488,11 +495,8 @@ class CatalogueMirror:
             if fetching.download.is_reading_own_files:  # That would begin again in its next turn.
                 turn.renew(host.now)
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
-            return slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
-
-        def note_lost_files(has_lost_files: bool) -> None:
-            if seed := fetching.download.seeding:
-                seed.note_lost_files(has_lost_files)
+            is_stuck = too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S
+            return is_stuck and (slots.has_waiters or uri in self._optional)
 
         def former_links() -> Collection[str]:
             with contextlib.suppress(OSError, Refused):  # The copy does not depend on the home's disk.
@@ -538,6 +542,7 @@ class CatalogueMirror:
                 del whole
                 self.troubles.pop(uri, None)
                 seeding.enter_context(fetching)
+                seeding.enter_context(self.served.counting(lambda: fetching.download.seeding))
                 if held:
                     self.places[uri] = held[0]
                 turn = DownloadTimeSlice(uri.manifest_size, host.now)
@@ -561,26 +566,13 @@ class CatalogueMirror:
                 self._sizes[uri] = download.manifest.total_bytes
                 self.saved[uri] = self.places[uri] = path
                 self._unchecked.discard(uri)
+                self._optional.discard(uri)
                 self._news.notify()
                 # A failure wastes only disk space, and the next start tries again.
                 record = partial(self._record_copy, uri, path, is_latest=uri not in self._earlier)
                 host.run(self._deduplication_queue, record, no_op_callback, no_op_callback)
-                copy = LocalCollection(path, download.manifest, range(len(download.manifest.files)))
-                looked_at, wrong_sized = 0, set[int]()
-                while not await fetching.news.wait_until(
-                    lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
-                ):
-                    count = min(len(copy.files), 1 + MAX_FILES_PER_PRESENCE_CHECK // max(1, len(self.saved)))
-                    files = [(looked_at + step) % len(copy.files) for step in range(count)]
-                    looked_at += count
-                    look = partial(find_gone_and_resized, self._disk, copy, files)
-                    gone, resized = await host.await_job_noting_silence(
-                        self.job_queue, look, partial(note_lost_files, True)
-                    )
-                    if gone:
-                        return False  # Some of the copy has been deleted, or its disk has gone.
-                    wrong_sized = wrong_sized.difference(files).union(resized)
-                    note_lost_files(bool(wrong_sized))
+                if not await watch_saved_copy(host, self._disk, self.job_queue, fetching, self.saved):
+                    return False
                 del self.saved[uri], self.stores[uri]
                 self._unchecked.add(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved or is_incomplete())
@@ -590,6 +582,5 @@ class CatalogueMirror:
 
     def _record_copy(self, uri: ShareUri, path: Path, *, is_latest: bool) -> None:
         """Notes a saved copy, after hard-linking the files that its edition has not changed. This blocks."""
-        if is_latest:
-            self._editions.record_and_deduplicate(path)
+        self._editions.record_and_deduplicate(path, is_latest=is_latest)
         self._note_copy(path.parent / STAGING_FOLDER / staging_folder_name(uri))

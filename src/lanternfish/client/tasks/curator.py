@@ -34,7 +34,8 @@ from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, Semaphore, no_op_callback
-from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest import Manifest, ShareUri, shown
+from lanternfish.manifest.names import composed
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.units import format_size
@@ -120,16 +121,23 @@ class MirrorCurator:
         # The unfinished copies that were unlisted at the last review, which reserved no room for their rest.
         self._stranded: set[ShareUri] = set()
         self._trimmed: set[ShareUri] = set()
+        self._unknown_names: set[str] = set()
         self._called_until: dict[ShareUri, float] = {}
         # A call and a choice take turns at changing the holdings. A survey is no part of a turn.
         self._turns = Semaphore(user.host, 1)
         self._has_measured = self._has_unfinished_deletion = False
 
-    def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
+    def set_candidate_collections(
+        self, items: dict[ShareUri, CatalogueEntry], reserved: int, keep: Collection[str] = ()
+    ) -> None:
         """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
 
         `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
+        `keep` has the names of the collections that are taken first, and never deleted.
         """
+        names = {*map(composed, keep)}
+        self._policy.named = {uri for uri, item in items.items() if names and composed(item.name) in names}
+        self._unknown_names = names - {composed(items[uri].name) for uri in self._policy.named}
         self._reserved = reserved
         self._update_room()
         self.has_chosen &= items.keys() <= self._offered.keys()
@@ -254,7 +262,7 @@ class MirrorCurator:
         shared, now = await self._shared_among(*self._held), self._host.now
         self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > now}
         others = (uri for uri, copy in self._held.items() if not copy.ours)
-        return {*others, *shared, *self._kept_until, *self._called_until}
+        return {*others, *shared, *self._kept_until, *self._called_until, *self._policy.named}
 
     @property
     def _held_sizes(self) -> dict[ShareUri, int]:
@@ -462,6 +470,12 @@ class MirrorCurator:
         if unlisted:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+            )
+        if lacking := sum(uri not in sizes for uri in self._policy.named):
+            message += f" Of those that you named, {lacking} must wait for room or for a seeder."
+        if self._unknown_names:
+            message += (
+                f" The catalogue lists nothing called {', '.join(map(shown, sorted(self._unknown_names)))}."
             )
         if self._is_limit_outdated:
             message += (

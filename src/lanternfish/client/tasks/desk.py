@@ -4,12 +4,12 @@ The publisher dials nobody. Mirrors come to its desk, as readers come to a colle
 """
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 from lanternfish.archive import custody
-from lanternfish.archive.catalogue import CatalogueEntry
+from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.notices import NOTICE_NONCE_SIZE, Notice
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, SignedEditionPointer
 from lanternfish.archive.signer import CatalogueSigner
@@ -40,14 +40,16 @@ class Desk:
         client: SeedingContext,
         edition: PublishedEdition,
         pointer: SignedEditionPointer,
-        entries: Sequence[CatalogueEntry],
+        catalogue: Catalogue,
     ) -> None:
         self._client = client
         self._host = client.host
         self._edition = edition
         self._pointer = pointer
-        self._entries = entries
-        self._custody = custody.Custody([entry.bytes for entry in entries])
+        self._entries = [*catalogue.collections, *catalogue.allowed_editions()]
+        # For each earlier edition, the place of the collection to which it belongs.
+        self._owners = [at for at, entry in enumerate(catalogue.collections) for _ in entry.earlier or ()]
+        self._custody = custody.Custody([entry.bytes for entry in catalogue.collections])
         self._seeding: Seeding | None = None
         self._caller: Caller | None = None
 
@@ -130,8 +132,20 @@ class Desk:
             self._custody.reject(name)
             raise BrokenOffError
         named = self._client.choices.current_settings.named_mirrors
-        mirror.say(self._custody.accept(name, entries, named, now).to_bytes(2))
+        mirror.say(self._custody.accept(name, self._whole_among(entries), named, now).to_bytes(2))
         self._client.news.notify()
+
+    def _whole_among(self, entries: int) -> int:
+        """A collection counts only together with those of its earlier editions that the publisher serves."""
+        first = len(self._entries) - len(self._owners)
+        whole = entries & bits.lowest_n_bits(first)
+        for place, owner in enumerate(self._owners, first):
+            seedings = self._listed_seedings(self._entries[place].link)
+            if not entries >> place & 1 and any(
+                one.is_complete and not one.has_lost_files for one in seedings
+            ):
+                whole &= ~(1 << owner)
+        return whole
 
     async def _draw_pieces(self, entries: int) -> dict[tuple[int, int], bytes]:
         """Reads random pieces of the claimed entries, with large ones as likely as they are large.
@@ -140,6 +154,8 @@ class Desk:
         """
         random, drawn, has_failed = self._host.random, {}, False
         places = [at for start, count in bits.set_bit_runs(entries) for at in range(start, start + count)]
+        first = len(self._entries) - len(self._owners)
+        places = [at for at in places if at < first or self._listed_seedings(self._entries[at].link)]
         weights = [1 + self._entries[place].bytes for place in places]
         for place in random.choices(places, weights, k=custody.CHALLENGED_PIECES) if places else ():
             seeding = next(iter(self._listed_seedings(self._entries[place].link)), None)

@@ -24,10 +24,10 @@ from lanternfish.client.tasks.catalogue_mirror import (
     CatalogueMirror,
     job_queue_of,
 )
+from lanternfish.client.tasks.pruning import shared_among
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import requests
-from lanternfish.library.database import Database
 from lanternfish.library.gate import CopiedCollection, Edition
 from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import MirrorRole, seeding_roles_of
@@ -129,7 +129,8 @@ class MirrorTask(TransferTask):
                 is_private=self._is_private,
                 has_private_file=self._has_private_file,
                 make_room=self._make_room,
-                shared_among=self._shared_among,
+                shared_among=partial(shared_among, client, real_folder),
+                keep=request.keep,
                 note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
                 note_origin=partial(note_origin, client.library.database, str(self._uri)),
             )
@@ -161,27 +162,6 @@ class MirrorTask(TransferTask):
             self.update_resume_data(round=transfer.round)
             await self.client.save_resume_data()
         return True
-
-    async def _shared_among(self, uris: Iterable[ShareUri]) -> list[ShareUri]:
-        """Returns the collections whose copies overlap a path that this home shares or publishes.
-
-        That includes the transfers of a daemon that has stopped. If those cannot be read, it returns all.
-        """
-        library, choices, roots = self.client.library, self.client.choices, set[Path]()
-        if not library.database.for_daemon and library.database.path.exists():
-            onlooker = partial(Database, library.home, for_daemon=True, is_onlooker=True)
-            try:
-                choices = await self.host.await_blocking_job(
-                    CATALOGUE_JOB_QUEUE, lambda: onlooker().read_snapshot()
-                )
-            except (OSError, Refused):
-                return [*uris]
-        for transfer in choices.transfers.values():
-            roots.update(map(Path, transfer.roots.values()))
-            roots.update(Path(root) for root, _ in choices.current_paths_and_links(transfer))
-        around = {folder for root in roots for folder in root.parents}
-        places = ((uri, mirrored_copy_folder(uri, self._real_folder)) for uri in uris)
-        return [uri for uri, place in places if place in around or roots & {place, *place.parents}]
 
     def _make_room(self, collections: int) -> None:
         """Ends the longest mirrors until the rest fit. Raises Refused if this is one of them."""
@@ -316,7 +296,9 @@ class MirrorTask(TransferTask):
         return *self.awaited_queues(), self.job_queue, self._editions_queue
 
     def extra_summary(self) -> dict[str, Any]:
-        return {"mirror_name": self._mirror and self._mirror.reporter.name}
+        if not self._mirror:
+            return {"mirror_name": None, "served_bytes": 0}
+        return {"mirror_name": self._mirror.reporter.name, "served_bytes": self._mirror.served.total_bytes}
 
     def why_withheld(self) -> str | None:
         # A mirror must run to fetch a newer edition than its home's own.

@@ -264,7 +264,7 @@ class PublishTask(SeedingTask):
                     TaskGroup(host) as group,
                 ):
                     self._announced = own, announcer, seeding
-                    self.desk = Desk(self.client, edition, own, catalogue.collections)
+                    self.desk = Desk(self.client, edition, own, catalogue)
                     group.spawn(self.desk, self.desk.run(self.emit_event, public=self.request.public))
                     while not seeding.findable:
                         await host.sleep(PUBLISH_POLL_INTERVAL_S)

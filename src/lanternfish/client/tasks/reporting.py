@@ -28,7 +28,7 @@ class ReportingMirror(Protocol):
     """What a mirror shows to the part of it that deals with the publisher."""
 
     public: bool
-    listed: Sequence[ShareUri]  # The entries of the edition that it follows, in order.
+    listed: Sequence[ShareUri]  # The entries of the edition that it follows, and then their earlier editions.
     followed_version: int
     stores: dict[ShareUri, PieceSource]  # The whole copies that it serves.
 
@@ -144,6 +144,8 @@ class Reporter:
     async def _tell_desk(self, desk: Conversation) -> bool:
         mirror, key = self._mirror, self._key.public
         listed, copies = mirror.listed, dict(mirror.stores if mirror.is_findable else {})
+        whole = self._user.whole_collections()
+        copies = {uri: source for uri, source in copies.items() if uri in whole}
         claims = bytearray(-(-len(listed) // 8))
         for place in (place for place, uri in enumerate(listed) if uri in copies):
             claims[place // 8] |= 1 << place % 8

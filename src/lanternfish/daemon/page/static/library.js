@@ -97,7 +97,7 @@ function Mirror({ link, node, onClose }) {
       <p>${t("mirror.lead")}</p>
       <${Field} label=${t("mirror.folder")} name="to" defaultValue=${`${node.folder}/mirror`} required />
       <${Field} label=${t("mirror.disk")} name="disk" type="number" min="0.001" step="any" placeholder=${t("common.noLimit")} />
-      <${Check} label=${t("common.public")} name="openly" />
+      <${Check} label=${t("mirror.public")} name="openly" />
     <//>`;
 }
 

@@ -3,6 +3,7 @@
 
 import { call, lookForEdition, useAction, useQuery } from "./api.js";
 import { Circuits, Pieces, Speed } from "./charts.js";
+import { Custody, MirrorFacts } from "./mirrors.js";
 import { currentRoute, open, updateRoute } from "./navigation.js";
 import { html, useState } from "./vendor/preact.js";
 import { Check, Collapsible, DefinitionList, Dialog, FolderPicker, Notice } from "./widgets.js";
@@ -198,6 +199,8 @@ export function Status({ transfer, children }) {
         </div>`}
       ${why && html`<${Notice} bad=${error}><p id="why" title=${waiting?.cause}>${why}</p><//>`}
       ${takedown && html`<${Notice} bad=${!takedown.announced}><p id="takedown" role="status" dir="auto">${takedown.message}</p><//>`}
+      ${transfer.mirrors && html`<${Custody} mirrors=${transfer.mirrors} />`}
+      ${kind === "mirror" && html`<${MirrorFacts} transfer=${transfer} />`}
       ${transfer.newer_edition ? html`<${NewerEdition} transfer=${transfer} />` : lacksSeeders(transfer) && html`<${CheckForEditions} />`}
       ${errorMessage}
       ${removing && html`
