@@ -13,10 +13,9 @@ from functools import reduce
 from operator import or_
 from typing import Any
 
-from lanternfish.archive.pointer import CatalogueUri, format_version_date, readable_fingerprint
+from lanternfish.archive.pointer import CatalogueUri, readable_fingerprint
 from lanternfish.archive.publisher import InMemoryEditionSource
 from lanternfish.host import evict_oldest_entries
-from lanternfish.runtime.units import format_size
 from lanternfish.swarm import bits
 
 CHALLENGE_NONCE_SIZE = PROOF_SIZE = 16
@@ -96,7 +95,7 @@ class Custody:
         for report in ours:
             kept, since = kept | report.entries, report.since if report.entries & ~kept else since
         held = reduce(or_, (one.entries for one in self._reports.values()), 0)
-        found: dict[str, Any] = {
+        return {
             "safe": kept.bit_count() == len(self._sizes) > 0,
             "since": since and int(since),
             "collections": len(self._sizes),
@@ -108,7 +107,6 @@ class Custody:
             "strangers": sum(bool(one.entries) for name, one in self._reports.items() if name not in named),
             "named": [self._describe_mirror(name, label) for name, label in named.items()],
         }
-        return found | {"message": _verdict(found)}
 
     def _describe_mirror(self, name: str, label: str) -> dict[str, Any]:
         report = self._reports.get(name)
@@ -131,21 +129,3 @@ class Custody:
 
     def _forget_lapsed(self, now: float) -> None:
         self._reports = {name: one for name, one in self._reports.items() if now < one.lapses_at}
-
-
-def _verdict(found: dict[str, Any]) -> str:
-    def part(whose: str) -> str:
-        size, total = format_size(found[f"{whose}_bytes"]), format_size(found["total_bytes"])
-        return (
-            f"{found[f'{whose}_collections']:,} of {found['collections']:,} collections ({size} of {total})"
-        )
-
-    since = found["since"] and f" since {format_version_date(found['since'])}"
-    if found["safe"]:
-        return f"You can switch off now. Mirrors that you have named have held all of this edition{since}."
-    if not found["held_collections"]:
-        return "No mirror has shown that it holds any of this edition, so readers may need this computer."
-    named = f"Mirrors that you have named have held {part('named')}{since}." if since else ""
-    strangers = f"With mirrors that you have not named, which may leave at any time, {part('held')} are held."
-    is_more = found["held_collections"] > found["named_collections"]
-    return " ".join(filter(None, ["Readers may still need this computer.", named, strangers * is_more]))

@@ -11,7 +11,7 @@ from typing import Any
 from lanternfish.archive import custody
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.notices import NOTICE_NONCE_SIZE, Notice
-from lanternfish.archive.pointer import EDITION_VERSION_BYTES, SignedEditionPointer
+from lanternfish.archive.pointer import EDITION_VERSION_BYTES, SignedEditionPointer, format_version_date
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.events import CustodyChanged, Event
 from lanternfish.client.seeds import SeedingContext
@@ -24,6 +24,7 @@ from lanternfish.library import keys
 from lanternfish.library.records import PublishedEdition, hashed_record_key
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.units import format_size
 from lanternfish.store import StoreError
 from lanternfish.swarm import bits
 from lanternfish.swarm.conversation import BrokenOffError, Conversation
@@ -56,7 +57,8 @@ class Desk:
     def describe(self) -> dict[str, Any]:
         called = [seeding.manifest.name for seeding in (self._caller.called if self._caller else ())]
         named = self._client.choices.current_settings.named_mirrors
-        return self._custody.describe(named, self._host.unix_time(self._host.now)) | {"calling_for": called}
+        found = self._custody.describe(named, self._host.unix_time(self._host.now))
+        return found | {"calling_for": called, "message": _verdict(found)}
 
     async def run(self, tell: Callable[[Event], object], *, public: bool) -> None:
         """If the key cannot be read, it does nothing, and mirrors just keep their copies."""
@@ -170,3 +172,21 @@ class Desk:
         if has_failed and not drawn:
             raise BrokenOffError
         return drawn
+
+
+def _verdict(found: dict[str, Any]) -> str:
+    def part(whose: str) -> str:
+        size, total = format_size(found[f"{whose}_bytes"]), format_size(found["total_bytes"])
+        return (
+            f"{found[f'{whose}_collections']:,} of {found['collections']:,} collections ({size} of {total})"
+        )
+
+    since = found["since"] and f" since {format_version_date(found['since'])}"
+    if found["safe"]:
+        return f"You can switch off now. Mirrors that you have named have held all of this edition{since}."
+    if not found["held_collections"]:
+        return "No mirror has shown that it holds any of this edition, so readers may need this computer."
+    named = f"Mirrors that you have named have held {part('named')}{since}." if since else ""
+    strangers = f"With mirrors that you have not named, which may leave at any time, {part('held')} are held."
+    is_more = found["held_collections"] > found["named_collections"]
+    return " ".join(filter(None, ["Readers may still need this computer.", named, strangers * is_more]))
