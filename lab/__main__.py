@@ -49,6 +49,8 @@ def draw_cast(path: Path, seed: int | None, scale: float) -> Cast:
         workload = Workload.load(path)
     except msgspec.DecodeError as error:
         raise click.ClickException(f"{path} is not a workload: {error}") from None
+    if workload.mirrors:
+        click.echo("Only yardstick/judge.py runs mirrors. This is the same workload without them.", err=True)
     return Cast(workload, workload.seed if seed is None else seed, scale)
 
 
@@ -123,19 +125,26 @@ def trace(file: Path, picture: Path, download: int | None) -> None:
 @lab.command()
 @click.argument("part", type=float)
 @click.option("--network-part", default=1.0, help="Has only this part of the relays and users, to rehearse.")
-def population(part: float, network_part: float) -> None:
+@click.option(
+    "--mirrors", default=0.0, help="The percentage of users who keep a small mirror, for the judge."
+)
+def population(part: float, network_part: float, mirrors: float) -> None:
     """Print a workload: the target network, carrying PART of its peak, such as 0.2."""
-    click.echo(msgspec.json.encode(make_population(part, network_part)))
+    _print_workload(make_population(part, network_part, mirrors / 100))
 
 
 @lab.command()
 @click.argument("number", type=int)
 def day(number: int) -> None:
     """Print a workload: the busy hours of a generated day, for the simulator or the judge."""
-    workload = msgspec.to_builtins(days.day(number))
-    for group in workload["seeders"]:
+    _print_workload(days.day(number))
+
+
+def _print_workload(workload: Workload) -> None:
+    fields = msgspec.to_builtins(workload)
+    for group in fields["seeders"]:
         group.setdefault("public", False)  # The judge has no default for it.
-    click.echo(json.dumps(workload))
+    click.echo(json.dumps(fields))
 
 
 @lab.command()

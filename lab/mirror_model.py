@@ -41,6 +41,8 @@ COUNTED = 0.75 * 2 / 3
 ORIGIN_ONLINE = 0.9
 STAY_TO_SEED = 0.5  # The number of hidden seeders that a collection gains for each download in a period.
 
+MAX_SPREADING_ROUNDS = 20
+
 Floats = NDArray[np.float64]
 _tally = cache(TopicTally)
 
@@ -57,6 +59,8 @@ class Scenario:
     disk: int = 200 * GB
     upload: float = 1000 * MBIT
     faked: int = 0  # The number of collections for which an attacker fakes high demand. They change each day.
+    online: float = 1  # The fraction of the mirrors that are online in each period, drawn anew.
+    lifetime_days: float = math.inf  # On average, an empty mirror replaces each one after this long.
     warm_up: int = 10  # The days that are simulated before measurement starts.
     days: int = 20
 
@@ -80,8 +84,8 @@ class Outcome:
 
 
 class _Mirror:
-    def __init__(self, scenario: Scenario, random: Random) -> None:
-        self.policy: MirrorPolicy[int] = MirrorPolicy(scenario.disk, random)
+    def __init__(self, scenario: Scenario, random: Random, policy: type[MirrorPolicy[int]]) -> None:
+        self.policy = policy(scenario.disk, random)
         self.policy.estimates = {key: DemandEstimate() for key in range(scenario.collections)}
         self.held: dict[int, int] = {}
         # The bytes still missing from each collection that the mirror is fetching.
@@ -104,27 +108,32 @@ class _Mirror:
             self.begin(sizes, copies)
 
 
-def play(scenario: Scenario, seed: int) -> Outcome:
+def play(scenario: Scenario, seed: int, policy: type[MirrorPolicy[int]] = MirrorPolicy) -> Outcome:
     random, count = np.random.default_rng(seed), scenario.collections
     size = np.exp(random.uniform(math.log(SIZES[0]), math.log(SIZES[1]), count)).round()
     sizes = dict(enumerate(map(int, size)))
     popularity = random.permutation(np.arange(1, count + 1) ** -scenario.zipf)
     popularity *= scenario.readers * READER_RATE * PERIOD / size.mean() / popularity.sum()
-    mirrors = [_Mirror(scenario, Random(f"{seed} {n}")) for n in range(scenario.mirrors)]
-    copies, upload = [0] * count, scenario.upload * PERIOD
+    mirrors = [_Mirror(scenario, Random(f"{seed} {n}"), policy) for n in range(scenario.mirrors)]
+    upload = scenario.upload * PERIOD
     wanted: list[Floats] = []
     served: list[float] = []
-    deleted = 0
+    deleted, churn = 0, Random(f"{seed} churn")
     for period in range((scenario.warm_up + scenario.days) * PERIODS_PER_DAY):
         measured = period >= scenario.warm_up * PERIODS_PER_DAY
         if period % PERIODS_PER_DAY == 0:
             movers = random.choice(count, round(scenario.shift * count), replace=False)
             popularity[movers] = popularity[random.permutation(movers)]
             faked = random.choice(count, scenario.faked, replace=False)
+        for number in range(len(mirrors)):
+            if churn.random() < 1 / (scenario.lifetime_days * PERIODS_PER_DAY):
+                mirrors[number] = _Mirror(scenario, Random(churn.random()), policy)
+        present = [mirror for mirror in mirrors if churn.random() < scenario.online]
+        copies = np.bincount([key for mirror in present for key in mirror.held], minlength=count).tolist()
         downloads = random.poisson(popularity * DAILY_SWING[period % PERIODS_PER_DAY])
         if measured:
             wanted.append(downloads * size)
-            served.append(_serve(wanted[-1], mirrors, upload))
+            served.append(_serve(wanted[-1], present, upload))
 
         counts = random.binomial(downloads, COUNTED, (DESCRIPTOR_REPLICAS, count)).T
         counts[faked] = 10_000
@@ -135,7 +144,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
         hidden = (random.poisson(popularity * STAY_TO_SEED) + (random.random(count) < ORIGIN_ONLINE)).tolist()
         # Mirrors make their plans in pairs, and neither mirror of a pair sees what the other has just
         # started.
-        for number, mirror in enumerate(mirrors):
+        for number, mirror in enumerate(present):
             if number % 2 == 0:
                 seen = list(copies)
             for key, estimate in mirror.policy.estimates.items():
@@ -148,7 +157,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
                 copies[key] -= 1
             mirror.waiting = plan.take
             mirror.begin(sizes, copies)
-        for mirror in mirrors:
+        for mirror in present:
             mirror.fetch(sizes, copies)
 
     flows = np.array(wanted)
@@ -172,7 +181,7 @@ def _serve(wanted: Floats, mirrors: list[_Mirror], upload: float) -> float:
     for row, mirror in zip(holds, mirrors, strict=True):
         row[[key for key in mirror.held if key not in mirror.missing]] = 1
     left, spare = wanted.copy(), np.full(len(mirrors), upload)
-    for _ in mirrors:
+    for _ in mirrors[:MAX_SPREADING_ROUNDS]:
         holds[spare < 1] = 0
         asked = holds * left / np.maximum(1, holds.sum(axis=0))
         sent = asked * np.minimum(1, spare / np.maximum(1, asked.sum(axis=1)))[:, None]

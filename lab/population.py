@@ -26,13 +26,20 @@ PUBLIC_SEEDERS_PER_DOWNLOAD = 0.02
 MIRRORED_FRACTION = 1 / 20  # of the collections, which have public seeders
 STAYING_FRACTION = 0.7  # of the downloaders, who seed while they download and afterwards
 
+MIRRORS_ONLINE_FRACTION = 0.5
+MIRROR_DISK_FRACTION = 50 / 43_000  # of the target's catalogue
+ROOM_PER_COLLECTION_BYTES = 236_000_000
+
 CHURN_PER_HOUR = 0.05
 CHURN_INTERVAL_S = 60
 RETURN_AFTER_S = 120
 
 
-def population(part: float, network_part: float = 1) -> Workload:
-    """`part` of the peak. A `network_part` below 1 also has fewer relays and users, for a rehearsal."""
+def population(part: float, network_part: float = 1, mirror_fraction: float = 0) -> Workload:
+    """`part` of the peak. A `network_part` below 1 also has fewer relays and users, for a rehearsal.
+
+    With a `mirror_fraction`, small mirrors are added as if that part of the target's users kept one.
+    """
     downloads = round(PEAK_DOWNLOADS * part * network_part)
     weights = [(rank + 1) ** -ZIPF_EXPONENT for rank in range(max(1, downloads // DOWNLOADS_PER_COLLECTION))]
     wants = {f"c{rank}": round(weight / sum(weights), 6) for rank, weight in enumerate(weights)}
@@ -52,6 +59,9 @@ def population(part: float, network_part: float = 1) -> Workload:
     relay_count = sum(group.count for group in relays)
     leaving = math.ceil(relay_count * CHURN_PER_HOUR * CHURN_INTERVAL_S / 3600)
     files = [Files(1, (200_000_000, 230_000_000)), Files(20, (0, 200_000))]
+    mirrors = round(mirror_fraction * USERS * MIRRORS_ONLINE_FRACTION * part * network_part)
+    copies = max(1, round(MIRROR_DISK_FRACTION * len(wants) / (part * network_part)))
+    disk_bytes = copies * ROOM_PER_COLLECTION_BYTES
     return Workload(
         name=f"peak-times-{part:g}",
         about=f"{relay_count:,} relays at {part:g} of their speed, "
@@ -67,6 +77,7 @@ def population(part: float, network_part: float = 1) -> Workload:
             Group(downloads - staying, (2, 5), (15, 30), 800, wants=wants, start_s=ARRIVAL_WINDOW_S),
         ],
         idlers=[Group(idlers, (5, 30), (30, 150))],
+        mirrors=[Group(mirrors, (4, 24), (30, 150), wants=wants, disk_bytes=disk_bytes)] * bool(mirrors),
         faults=[
             Fault(at_s, "wipe", "relay", leaving, "random", RETURN_AFTER_S)
             for at_s in range(CHURN_INTERVAL_S, DEADLINE_S, CHURN_INTERVAL_S)

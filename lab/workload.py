@@ -74,6 +74,8 @@ class Group(msgspec.Struct, frozen=True, omit_defaults=True):
     start_s: Range = 0
     stay: bool = False
     patient: bool = False  # A background download, which must finish but is left out of the ratios.
+    publishes: bool = False  # Whether a seeder is the publisher of the mirrors' catalogue.
+    disk_bytes: int = 0  # The limit of a mirror, which finds the demand of `wants` before the run.
 
 
 class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -102,6 +104,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     seeders: list[Group]
     downloaders: list[Group]
     idlers: list[Group] = []  # Users who are online but download nothing. The yardstick's judge ignores them.
+    mirrors: list[Group] = []  # Only the yardstick's judge runs these, and the ideal never counts them.
     faults: list[Fault] = []
 
     @classmethod
