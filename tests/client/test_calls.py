@@ -43,16 +43,22 @@ class Scene:
         announce_record(node, signer.uri, Notice.sign(signer, hour, bytes(8), NEWS.uri.info_hash, chance))
 
 
-def test_full_mirrors_make_room_and_serve_a_crowd_sooner_than_its_publisher_could(tmp_path):
-    scene, rate = Scene(tmp_path, mirrors=2), 0.6 * MBIT
-    sim, began = scene.world.sim, scene.world.sim.now
-    scene.publisher.client.user_node.set_rate_limits(rate, None)
-    crowd = [scene.world.downloader(NEWS) for _ in range(8)]
+def test_full_mirrors_make_room_for_a_crowd_and_serve_it_before_their_copies_are_whole(tmp_path):
+    def is_serving_early(mirror):
+        download = mirror.role.arriving.get(NEWS.uri)
+        return (
+            download and not download.background and download.seeding and download.seeding.served.total_bytes
+        )
+
+    scene = Scene(tmp_path, mirrors=1)
+    sim, [mirror], node = scene.world.sim, scene.mirrors, scene.publisher.client.user_node
+    node.set_rate_limits(MBIT, None)
+    crowd = [scene.world.downloader(NEWS, circuits=2) for _ in range(MIN_CROWD + 1)]
     sim.run_until(lambda: scene.publisher.call("mirrors")["calling_for"] == ["news"], 40, step=1)
-    sim.run_until(lambda: all(reader.saved_at for reader in crowd), 300)
-    assert sim.now - began < 0.6 * len(crowd) * SIZE / rate
-    assert all(mirror.has(NEWS) and not mirror.has(OLD) for mirror in scene.mirrors)
-    sim.run_until(lambda: not scene.publisher.call("mirrors")["calling_for"], 60, step=1)
+    sim.run_until(lambda: is_serving_early(mirror), 60)
+    sim.run_until(lambda: all(reader.saved_at for reader in crowd), 120)
+    assert mirror.has(NEWS) and not mirror.has(OLD)
+    sim.run_until(lambda: not scene.publisher.call("mirrors")["calling_for"], 40, step=1)
 
 
 def test_a_mirror_ignores_calls_that_are_old_or_meant_for_others_or_signed_by_another_key(tmp_path):

@@ -1,0 +1,57 @@
+"""The commands and the page tell a publisher when it can switch off, and let an operator prune a mirror."""
+
+import json
+
+import pytest
+from playwright.sync_api import expect
+
+from lab.rigs.daemon import code_in
+from lanternfish.api import Lanternfish
+from tests.cli.browser import click, page, visit  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_publisher_waits_until_it_can_switch_off_and_the_operator_prunes(
+    archivist, reader, page, network_file
+):
+    papers = put(archivist.folder / "papers", {name: f"{archivist.folder}/{name}".encode() for name in "ab"})
+    visit(page, archivist)
+    operators_page = reader.daemon("--page").said("ready")[0]["page"]
+    publish = "catalogue", "publish", "--public", "--title", "Harbour", papers
+    link = archivist.start(*publish).wait_for("published")["link"]
+    mirror = "catalogue", "mirror", link, "--to", (folder := reader.folder / "mirror"), "--public"
+    name = reader.start(*mirror).wait_for("edition")["mirror"]
+    early = archivist.run("catalogue", "mirrors", "--wait", "1s")
+    assert early.returncode == 1 and "switch off now" not in early.stdout
+
+    click(page, "My collections")
+    click(page, "Harbour")
+    click(page, "Rely on a mirror…")
+    page.locator("dialog [name=name]").fill(name)
+    click(page, "Rely on it")
+    expect(page.locator("#custody")).to_contain_text("You can switch off now", timeout=60_000)
+
+    (papers / "b").unlink()
+    archivist.start(*publish, "--confirm", code_in(archivist.run(*publish).stderr)).wait_for("published")
+    assert not archivist.run("catalogue", "mirrors", "--wait", "1m").returncode
+    assert json.loads(archivist.run("status", "--json").stdout)["mirrors"]["safe"]
+    assert "You can switch off now" in archivist.run("stop").stdout
+    with Lanternfish(archivist.home, network_file) as node:
+        node.name_mirror(name, "County")
+        node.publish(papers, public=True)
+        found = node.mirrors(wait=60)
+        assert found["safe"] and found["named"][0]["label"] == "County"
+
+    shown = reader.run("catalogue", "prune", link, "--to", folder)
+    assert "A possible last copy" in shown.stdout and "--confirm" in shown.stderr
+    page.goto(operators_page)
+    click(page, "My collections")
+    click(page, "Harbour")
+    click(page, "Prune old copies…")
+    click(page, "Delete")
+    expect(page.get_by_role("dialog")).to_be_hidden()
+    assert sorted(path.name for path in folder.glob("*/papers/*")) == ["a", "b"]
