@@ -33,7 +33,7 @@ from lanternfish.client.events import (
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, Semaphore, no_op_callback
+from lanternfish.host import ConditionVariable, Semaphore, TaskGroup, no_op_callback
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.manifest.names import composed
 from lanternfish.node.user import UserNode
@@ -50,6 +50,7 @@ NEW_EDITION_DELAY_S = 60.0
 # After a copy could not be deleted, this many periods pass before the next attempt.
 EVICTION_RETRY_PERIODS = 6
 CALLED_COPY_KEPT_S = 86_400  # By then the ring's counts show what the collection is worth.
+MAX_CONCURRENT_EVICTIONS = 4  # For one call. Each takes a few round trips to the publisher.
 SEEDERS_TRIED_AT_ONCE = 3  # In the search for the publisher among a collection's seeders.
 
 # One stored estimate: the first 8 bytes of the collection's info hash, its demand, and its usual number of
@@ -115,7 +116,7 @@ class MirrorCurator:
         self._offered: dict[ShareUri, int] = {}
         self._held: dict[ShareUri, MirroredCopy] = {}
         self._to_fetch: list[ShareUri] = []
-        self._withdrawn: ShareUri | None = None
+        self._withdrawn: set[ShareUri] = set()
         self._new_edition = ConditionVariable(user.host)
         self._kept_until: dict[ShareUri, float] = {}
         # The unfinished copies that were unlisted at the last review, which reserved no room for their rest.
@@ -250,11 +251,10 @@ class MirrorCurator:
         kept = {*self._held} if self._is_limit_outdated else await self._kept()
         kept.update(self._held.keys() - self._policy.estimates.keys())
         drop = self._policy.plan_for_call(size, self._offered, self._held_sizes, kept, self._host.now)
-        for uri in drop or ():
-            await self._evict(uri)
+        if drop:
+            self._to_fetch = []  # Nothing else may take the room. The next choice plans afresh.
+            await self._evict(*drop)
             self._update_keeper()
-            if uri in self._held:
-                break
         return drop is not None and size <= self._free_bytes and not self._has_unfinished_deletion
 
     async def _kept(self) -> set[ShareUri]:
@@ -356,17 +356,38 @@ class MirrorCurator:
     async def _shared_among(self, *uris: ShareUri) -> Collection[ShareUri]:
         return await self._find_shared(uris) if self._find_shared else ()
 
-    async def _evict(self, uri: ShareUri) -> None:
-        """Deletes a copy if its publisher proves to have all of it, and otherwise resumes seeding it."""
+    async def _evict(self, *uris: ShareUri) -> None:
+        """Deletes each copy whose publisher proves to have all of it, and resumes seeding the others."""
+
+        async def settle(uri: ShareUri) -> None:
+            with await places.acquire():
+                events[uri] = await self._delete_if_proven(uri)
+            news.notify()
+
+        events: dict[ShareUri, Event | None] = {}
+        news, places = ConditionVariable(self._host), Semaphore(self._host, MAX_CONCURRENT_EVICTIONS)
+        with TaskGroup(self._host) as group:
+            for uri in uris:
+                group.spawn(uri, settle(uri))
+            await news.wait_until(lambda: len(events) == len(uris))
+        gone = [uri for uri, event in events.items() if isinstance(event, MirrorCopyDeleted)]
+        if gone and not self._has_unfinished_deletion:
+            await self._measure_again()  # Files that another edition shares have not been freed.
+        self._held = {uri: copy for uri, copy in self._held.items() if uri not in gone}
+        self._withdrawn.clear()
+        for event in filter(None, events.values()):
+            self._report(event)
+
+    async def _delete_if_proven(self, uri: ShareUri) -> Event | None:
         host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
         queue = disk_job_queue_name(uri, place)
         if await self._shared_among(uri):  # It has been shared since the choice began.
-            return
+            return None
 
         async def withdraw() -> Manifest:
-            self._withdrawn = uri
+            self._withdrawn.add(uri)
             self._update_keeper()
             return await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
 
@@ -380,13 +401,10 @@ class MirrorCurator:
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
-            await self._measure_again()  # Files that another edition shares have not been freed.
-            del self._held[uri]
             event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Its publisher seeds it."
             )
         except UnfinishedDeletionError as error:
-            del self._held[uri]
             self._to_fetch, self._has_unfinished_deletion = [], True  # The room is not free yet.
             event = MirrorCopyDeleted(
                 str(uri),
@@ -402,8 +420,7 @@ class MirrorCurator:
             # scanned.
             host.run(queue, partial(self._copies.cancel_deletion, uri), no_op_callback, no_op_callback)
         await host.await_blocking_job(queue, no_op_callback)  # Wait for the job that restores the copy.
-        self._withdrawn = None
-        self._report(event)
+        return event
 
     async def _measure_again(self) -> None:
         try:
@@ -442,7 +459,7 @@ class MirrorCurator:
         Complete copies come first, so that they are served again soon after a restart.
         """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
-        wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
+        wanted = [uri for uri in wanted if uri in self._offered and uri not in self._withdrawn]
         wanted = [uri for uri in wanted if uri not in self._stranded]
         if self._free_bytes < 0:  # An unfinished copy must not grow until room has been made for all of it.
             wanted = [uri for uri in wanted if self._held[uri].whole or uri in self._keeper.saved]
