@@ -58,7 +58,7 @@ class SharedNode:
             self.user.receive(datagram, source, now)
 
     def status(self, now: float) -> dict[str, Any]:
-        status = self.user.status(now) if self.user else {"role": "user"}
+        status: dict[str, Any] = self.user.status(now) if self.user else {"role": "user"}
         for client in self.clients:
             for task in filter(None, map(client.transfers.get, client.choices.publications())):
                 status["mirrors"] = task.extra_summary().get("mirrors") or status.get("mirrors")
