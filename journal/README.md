@@ -139,6 +139,9 @@ If you read only a few entries, read these five:
 | [Packing](packing.md) | How are pieces compressed between the two ends, when seeders may compress differently? |
 | [Silence is no answer](silence-is-no-answer.md) | When may a mirror or gateway serve, if it may have missed a takedown? |
 | [Mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it learn the demand? |
+| [A lottery for mirrors](mirror-lottery.md) | Would mirrors choose better by lot? |
+| [Hundreds of mirrors](many-mirrors.md) | How do they all announce one catalogue without bidding, and hear of a takedown in a minute? |
+| [Calling mirrors, and switching off](calls.md) | How do full mirrors come to a crowd, and how does a publisher learn what they hold? |
 
 ## The application
 

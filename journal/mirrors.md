@@ -75,6 +75,7 @@ The count of seeders can be faked, so it never justifies a deletion. The mirror 
 every piece from one other seeder. The order matters: if the copy stays on offer, the test of two mirrors that give up
 one collection together fails. A seeder that passes can still leave a minute later, so [only the publisher now counts](bugs/mirror_deletes_on_a_strangers_word.md). At
 first 16 random pieces were thought enough; [deleting.md](deleting.md) says why they were not.
+The publisher now [reads its copy through](calls.md#making-room), and sends none of it.
 
 ## Being found
 
