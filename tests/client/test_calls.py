@@ -43,21 +43,19 @@ class Scene:
         announce_record(node, signer.uri, Notice.sign(signer, hour, bytes(8), NEWS.uri.info_hash, chance))
 
 
-def test_full_mirrors_make_room_for_a_crowd_and_serve_it_before_their_copies_are_whole(tmp_path):
-    def is_serving_early(mirror):
+def test_a_full_mirror_makes_room_for_a_crowd_and_offers_its_pieces_as_they_arrive(tmp_path):
+    def is_offering_early(mirror):
         download = mirror.role.arriving.get(NEWS.uri)
-        return (
-            download and not download.background and download.seeding and download.seeding.served.total_bytes
-        )
+        return download and not download.background and download.seeding and download.seeding.findable
 
     scene = Scene(tmp_path, mirrors=1)
     sim, [mirror], node = scene.world.sim, scene.mirrors, scene.publisher.client.user_node
     node.set_rate_limits(MBIT, None)
-    crowd = [scene.world.downloader(NEWS, circuits=2) for _ in range(MIN_CROWD + 1)]
+    crowd = [scene.world.downloader(NEWS) for _ in range(MIN_CROWD + 1)]
     sim.run_until(lambda: scene.publisher.call("mirrors")["calling_for"] == ["news"], 40, step=1)
-    sim.run_until(lambda: is_serving_early(mirror), 60)
+    sim.run_until(lambda: is_offering_early(mirror), 60)
     sim.run_until(lambda: all(reader.saved_at for reader in crowd), 120)
-    assert mirror.has(NEWS) and not mirror.has(OLD)
+    assert mirror.has(NEWS) and not mirror.has(OLD) and mirror.role.served.total_bytes > SIZE
     sim.run_until(lambda: not scene.publisher.call("mirrors")["calling_for"], 40, step=1)
 
 

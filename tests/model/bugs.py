@@ -28,7 +28,7 @@ from lanternfish.store import DownloadDestination, LocalDisk, PieceStore, pieces
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.place import Place
 from lanternfish.store.update import EditionUpdate
-from lanternfish.swarm.upload import read_through
+from lanternfish.swarm.upload import Seeding, read_through
 from tests.model.mirroring import AMPLE, TOO_SMALL
 from tests.model.sharing import COMPLETED
 from tests.promises.bugs import around
@@ -119,6 +119,7 @@ def mirror_is_its_own_witness():
 
     return [
         patch.object(CatalogueMirror, "is_publishers_seeder", lambda *_: True),
+        patch.object(Seeding, "_converse", lambda seeding, conversation: seeding.converse(conversation)),
         around(MirrorFolder, "_marks_by_place", own_marks),
         patch.object(
             MirrorFolder,
