@@ -21,7 +21,5 @@ as soon as a reader raises the alarm. Turns, as a finished download takes them, 
 **A hot pointer.** Above about 270 watchers the topic is hot, and they used to move to 28 further replicas. Announcers follow only while the first four stay hot,
 so a watcher could sit at a further replica that had only the old edition. Watchers now visit the usual replicas briefly, each about every 17 s.
 
-RESULTS
-
 **Not done.** A mirror renews each topic every 30 s however many others do, so a thousand send each ring relay 33 announcements a second for each
 common topic. Backing off on a relay's word would let a stranger hide a lone mirror.

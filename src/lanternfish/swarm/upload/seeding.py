@@ -207,7 +207,7 @@ class Seeder:
                 if connection.has_pending_requests
             )
             for connection, relative_weight in zip(connections, weights, strict=True):
-                gives_way = self._connections[connection].is_calling and not connection.seeds
+                gives_way = not connection.seeds and self._connections[connection].is_calling
                 share = NON_SEEDER_WEIGHT_DURING_CALL if gives_way else 1
                 connection.circuit.weight = share * relative_weight / max(relative_weight, total)
 
