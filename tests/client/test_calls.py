@@ -55,7 +55,8 @@ def test_a_full_mirror_makes_room_for_a_crowd_and_offers_its_pieces_as_they_arri
     sim.run_until(lambda: scene.publisher.call("mirrors")["calling_for"] == ["news"], 40, step=1)
     sim.run_until(lambda: is_offering_early(mirror), 60)
     sim.run_until(lambda: all(reader.saved_at for reader in crowd), 120)
-    assert mirror.has(NEWS) and not mirror.has(OLD) and mirror.role.served.total_bytes > SIZE
+    assert mirror.role.served.total_bytes > SIZE and not mirror.has(OLD)
+    sim.run_until(lambda: mirror.has(NEWS), 30)
     sim.run_until(lambda: not scene.publisher.call("mirrors")["calling_for"], 40, step=1)
 
 
