@@ -42,6 +42,7 @@ from lanternfish.client.events import (
 )
 from lanternfish.client.limits import Limits
 from lanternfish.daemon.api import (
+    AwaitMirrors,
     AwaitTakedown,
     ConfirmHome,
     DescribeHome,
@@ -67,7 +68,9 @@ from lanternfish.library.requests import (
     CheckFixityNow,
     DownloadRequest,
     MirrorCatalogueRequest,
+    NameMirror,
     PrioritiseDownload,
+    PruneMirror,
     PublishCatalogueRequest,
     Request,
     ServeHeldEdition,
@@ -340,6 +343,7 @@ class Lanternfish:
         to: StrPath = "mirror",
         *,
         disk: int | None = None,
+        keep: Sequence[str] = (),
         public: bool = False,
         progress: Callable[[Progress], object] | None = None,
         waiting: Callable[[WaitingEvent], object] | None = None,
@@ -349,10 +353,21 @@ class Lanternfish:
         Until `close`, the mirror goes on seeding, and follows new editions. `progress` is called with the
         figures of each collection in turn.
         """
-        request = MirrorCatalogueRequest(normalise_catalogue_link(link), absolute(to), bool(public), disk)
+        names = (keep,) if isinstance(keep, str) else tuple(keep)
+        request = MirrorCatalogueRequest(
+            normalise_catalogue_link(link), absolute(to), bool(public), disk, names
+        )
         mirrored = self._perform(checked(request), progress, waiting)
         assert isinstance(mirrored, MirrorUpToDate)
         return mirrored.edition
+
+    def prune(
+        self, link: str, to: StrPath = "mirror", *, confirm: str | None = None, also: Sequence[StrPath] = ()
+    ) -> dict[str, Any]:
+        """Returns a mirror's old copies. With their code, it deletes duplicates and the files in `also`."""
+        request = PruneMirror(link, absolute(to), confirm, tuple(map(absolute, also)))
+        found: dict[str, Any] = self._node.send_request(checked(request))
+        return found
 
     def serve_edition(self, link: str, edition: int) -> None:
         """Lets mirrors serve the edition that the home has, although a newer one may have withdrawn files."""
@@ -433,6 +448,18 @@ class Lanternfish:
         """Returns how the edition that `publish` would sign differs from the last. It changes nothing."""
         fields = edition_fields(paths, terms) | description_fields(terms)
         return dict(self._ask(PreviewEdition(keep=self._has_published(), **fields)))
+
+    def mirrors(self, *, wait: float = 0) -> dict[str, Any] | None:
+        """Says what mirrors hold of the edition that is being published, or returns None if there is none.
+
+        It waits up to `wait` seconds for "safe" to be true, which means that you can switch off.
+        """
+        found: dict[str, Any] | None = self._node.send_request(checked(AwaitMirrors(wait)))
+        return found
+
+    def name_mirror(self, name: str, label: str = "", *, forget: bool = False) -> None:
+        """Makes the home's catalogue rely on the mirror of this name, or with `forget`, no longer."""
+        self._node.send_request(checked(NameMirror(name, label, forget)))
 
     def export(self) -> str:
         """Returns the home's last edition as CSV, with how much of each collection has been served."""

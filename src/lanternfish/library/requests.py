@@ -207,6 +207,16 @@ class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
     to: str
     public: bool = False
     disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_PARSED_SIZE_BYTES)] | None = None
+    keep: tuple[str, ...] = ()  # The names of the collections that it takes first, and never gives up.
+
+
+class PruneMirror(Request, tag="prune", frozen=True):
+    """Shows a mirror's old copies. With their code, it deletes their duplicates and the files in `also`."""
+
+    link: str
+    to: str
+    confirm: str | None = None
+    also: tuple[str, ...] = ()
 
 
 class SharePathsRequest(Request, tag="share_all", frozen=True):
@@ -338,6 +348,14 @@ class JoinByInvitation(Request, tag="join", frozen=True):
     """Accepts the invitation whose link is in `text`: joins its network, and follows its catalogues."""
 
     text: str
+
+
+class NameMirror(Request, tag="name_mirror", frozen=True):
+    """Makes the user's catalogue rely on the mirror of this name, or with `forget`, no longer."""
+
+    name: str
+    label: Annotated[str, msgspec.Meta(max_length=200)] = ""
+    forget: bool = False
 
 
 class ChangeSettings(Request, tag="configure", frozen=True):

@@ -7,20 +7,17 @@ import heapq
 import math
 from collections.abc import Callable
 from functools import partial
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
+from lanternfish.archive.notices import NOTICE_MARK, Notice
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, CatalogueUri, SignedEditionPointer
 from lanternfish.client.task import close_on_exit
-from lanternfish.crypto import derive_key
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
+from lanternfish.host import ConditionVariable, TaskGroup, evict_oldest_entries, no_op_callback
 from lanternfish.node.line_watch import LineWatch
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Ending, QuorumLookup
-from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
-
-# The name under which the secret is stored. Existing homes depend on this exact string.
-ANNOUNCER_SECRET_NAME = "herald secret"
+from lanternfish.rendezvous.service import Announcer, SharedRecord
 
 # After the first ring relay has answered a lookup for a pointer, the other relays are given this long to
 # answer too, because the first may be out of date or dishonest.
@@ -28,6 +25,7 @@ POINTER_LOOKUP_GRACE_S = 4.0
 ANSWER_POLL_INTERVAL_S = 0.25
 # Of the pointers on the ring, only this many of the newest are kept to fall back on.
 MAX_POINTERS_HEARD = 8
+MAX_NOTICES_HEARD = 64  # Beyond this many, the one that was heard first is forgotten.
 EXPLAIN_SILENT_RING_AFTER_S, EXPLAIN_UNANNOUNCED_EDITION_AFTER_S = 6.0, 15.0
 SILENT_RING_CAUSE = "too few relays have said whether the catalogue has a newer edition"
 UNANNOUNCED_EDITION_CAUSE = "too few relays have stored the edition's announcement, so readers could miss it"
@@ -44,12 +42,21 @@ class _FoundPointer(NamedTuple):
         return self.pointer.encode()
 
 
-def look_up_catalogue_pointer(
-    user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[SignedEditionPointer, float], None]
-) -> QuorumLookup[_FoundPointer]:
-    """Reports each of a catalogue's pointers that is on the ring, in no particular order."""
+PointerLookup = QuorumLookup[_FoundPointer | Notice]
 
-    def decode(record: bytes) -> _FoundPointer:
+
+def look_up_catalogue_pointer(
+    user: UserNode,
+    uri: CatalogueUri,
+    side: Side,
+    on_pointer: Callable[[SignedEditionPointer, float], None],
+    on_notice: Callable[[Notice], object] = no_op_callback,
+) -> PointerLookup:
+    """Reports each of a catalogue's pointers and notices that is on the ring, in no particular order."""
+
+    def decode(record: bytes) -> _FoundPointer | Notice:
+        if record.startswith(NOTICE_MARK):
+            return Notice.decode(uri, record)
         pointer = SignedEditionPointer.decode(uri, record)
         return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.version, pointer)
 
@@ -60,7 +67,7 @@ def look_up_catalogue_pointer(
         uri.announcement_uri,
         user.host.now,
         decode,
-        lambda found, now: on_pointer(found.pointer, now),
+        lambda found, now: on_notice(found) if isinstance(found, Notice) else on_pointer(found.pointer, now),
     )
 
 
@@ -97,10 +104,11 @@ class PointerWatch:
     ) -> None:
         """`on_news` is called when a pointer has been heard, and when the answer has come or lapsed."""
         self.pointers: tuple[SignedEditionPointer, ...] = ()  # The newest that were heard, the newest first.
+        self.notices: dict[Notice, None] = {}  # Those that the owner has not taken yet.
         self.first_pointer_at = math.inf
         self.line = line or LineWatch(user.host, user.circuit_manager(side))
-        self.lookup: QuorumLookup[_FoundPointer] | None = None
-        self._look_up = partial(look_up_catalogue_pointer, user, uri, side, self._on_pointer)
+        self.lookup: PointerLookup | None = None
+        self._look_up = partial(look_up_catalogue_pointer, user, uri, side, self._on_pointer, self._on_notice)
         self._host = user.host
         self._on_news = on_news
         self._ending: tuple[frozenset[bytes], Ending] | None = None
@@ -132,7 +140,7 @@ class PointerWatch:
                 await self.line.wait_for_end_of_break(self._breaks)
             self._on_news()
 
-    async def _await_answer(self, lookup: QuorumLookup[_FoundPointer], is_in_a_hurry: bool) -> None:
+    async def _await_answer(self, lookup: PointerLookup, is_in_a_hurry: bool) -> None:
         host, grace_ends_at = self._host, math.inf
         while not (
             (ending := lookup.ending(host.now)) and (host.now >= grace_ends_at or lookup.has_read_everything)
@@ -145,6 +153,11 @@ class PointerWatch:
         while not self.pointers:
             await host.sleep(POINTER_LOOKUP_GRACE_S)
         lookup.wants_more_seeders = is_in_a_hurry
+
+    def _on_notice(self, notice: Notice) -> None:
+        self.notices[notice] = None
+        evict_oldest_entries(self.notices, MAX_NOTICES_HEARD)
+        self._on_news()
 
     def _on_pointer(self, pointer: SignedEditionPointer, now: float) -> None:
         if pointer not in self.pointers:
@@ -168,11 +181,20 @@ async def ask_ring(
     return answer
 
 
+def announce_record(
+    user: UserNode,
+    uri: CatalogueUri,
+    record: SignedEditionPointer | Notice,
+    on_stored: Callable[[float], None] = no_op_callback,
+) -> SharedRecord:
+    announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
+    return SharedRecord(announcer, uri.announcement_uri, record, on_stored, user.host.now)
+
+
 class CataloguePointerAnnouncer:
     """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
 
-    The announcements go through guards on the seeding side. A node has two slots for each catalogue: one for
-    the edition that it serves, and one for a newer edition that it has only heard of ("hearsay"). A
+    The announcements go through guards on the seeding side. All who announce one pointer share one slot. A
     publisher's pointer is `findable` only once so many relays hold it that no quorum can miss it.
     """
 
@@ -183,22 +205,13 @@ class CataloguePointerAnnouncer:
         now: float,
         on_findable: Callable[[float], object],
         *,
-        role: Literal["publisher", "mirror", "hearsay"] = "publisher",
+        is_publisher: bool = True,
     ) -> None:
         self.findable = False
         self._host, self._began_at = user.host, now
-        self._directory_client = user.directory_client
         self._on_findable = on_findable
-        announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
-        slot = pointer.key + b"hearsay" * (role == "hearsay")
-        secret = derive_key(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), slot)
-        topic = CatalogueUri(pointer.key).announcement_uri
-        self._published = PublishedDescriptor(
-            announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
-        )
-        self._published.needs_every_replica = role == "publisher"
-        self._published.publish(pointer, now)
-        self._directory_client.listeners.append(self._published.reassign_ring_relays)
+        self._published = announce_record(user, CatalogueUri(pointer.key), pointer, self._on_stored)
+        self._published.needs_every_replica = is_publisher
 
     @property
     def wait_reason(self) -> str | None:
@@ -206,7 +219,6 @@ class CataloguePointerAnnouncer:
         return UNANNOUNCED_EDITION_CAUSE if is_late else None
 
     def close(self, now: float) -> None:
-        self._directory_client.listeners.remove(self._published.reassign_ring_relays)
         self._published.close(now)
 
     def _on_stored(self, now: float) -> None:

@@ -2,10 +2,10 @@
 
 Once in each period, the curator asks the ring for every collection's seeders and demand, consults the mirror
 policy, and deletes copies to make room. It runs on its own schedule and uses delayed, noisy counts, so a
-mirror's download cannot be traced to any one reader's request.
+mirror's download cannot be traced to any one reader's request. Only a call makes it act at once.
 
-Before a copy is deleted, it is withdrawn from seeding, and the catalogue's publisher must then serve every
-piece of it. No other seeder counts, since none has undertaken to keep the collection.
+Before a copy is deleted, it is withdrawn from seeding, and the catalogue's publisher must then read and
+verify every piece of its own. No other seeder counts, since none has undertaken to keep the collection.
 """
 
 import math
@@ -33,13 +33,14 @@ from lanternfish.client.events import (
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, no_op_callback
-from lanternfish.manifest import ShareUri
+from lanternfish.host import ConditionVariable, Semaphore, TaskGroup, no_op_callback
+from lanternfish.manifest import Manifest, ShareUri, shown
+from lanternfish.manifest.names import composed
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.units import format_size
 from lanternfish.store import StoreError
-from lanternfish.swarm.download import disk_job_queue_name
+from lanternfish.swarm.download import check_availability, disk_job_queue_name
 
 # The delay before retrying, when no ring relay answered or the disk could not be read.
 CURATOR_RETRY_S = 10.0
@@ -48,6 +49,9 @@ CURATOR_RETRY_S = 10.0
 NEW_EDITION_DELAY_S = 60.0
 # After a copy could not be deleted, this many periods pass before the next attempt.
 EVICTION_RETRY_PERIODS = 6
+CALLED_COPY_KEPT_S = 86_400  # By then the ring's counts show what the collection is worth.
+MAX_CONCURRENT_EVICTIONS = 4  # For one call. Each takes a few round trips to the publisher.
+SEEDERS_TRIED_AT_ONCE = 3  # In the search for the publisher among a collection's seeders.
 
 # One stored estimate: the first 8 bytes of the collection's info hash, its demand, and its usual number of
 # seeders.
@@ -70,6 +74,9 @@ class MirrorDownloadControl(Protocol):
         """Downloads and seeds these collections, in this order, and stops all others."""
 
     def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool: ...
+
+    async def retract(self, uri: ShareUri) -> bool:
+        """Makes sure that the publisher does not count on this copy. Returns False if it still may."""
 
 
 class MirrorCurator:
@@ -109,18 +116,29 @@ class MirrorCurator:
         self._offered: dict[ShareUri, int] = {}
         self._held: dict[ShareUri, MirroredCopy] = {}
         self._to_fetch: list[ShareUri] = []
-        self._withdrawn: ShareUri | None = None
+        self._withdrawn: set[ShareUri] = set()
         self._new_edition = ConditionVariable(user.host)
         self._kept_until: dict[ShareUri, float] = {}
         # The unfinished copies that were unlisted at the last review, which reserved no room for their rest.
         self._stranded: set[ShareUri] = set()
         self._trimmed: set[ShareUri] = set()
+        self._unknown_names: set[str] = set()
+        self._called_until: dict[ShareUri, float] = {}
+        # A call and a choice take turns at changing the holdings. A survey is no part of a turn.
+        self._turns = Semaphore(user.host, 1)
+        self._has_measured = self._has_unfinished_deletion = False
 
-    def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
+    def set_candidate_collections(
+        self, items: dict[ShareUri, CatalogueEntry], reserved: int, keep: Collection[str] = ()
+    ) -> None:
         """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
 
         `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
+        `keep` has the names of the collections that are taken first, and never deleted.
         """
+        names = {*map(composed, keep)}
+        self._policy.named = {uri for uri, item in items.items() if names and composed(item.name) in names}
+        self._unknown_names = names - {composed(items[uri].name) for uri in self._policy.named}
         self._reserved = reserved
         self._update_room()
         self.has_chosen &= items.keys() <= self._offered.keys()
@@ -189,6 +207,76 @@ class MirrorCurator:
 
         Between the periodic choices, it asks only about new collections, and only fills the free space.
         """
+        with await self._turns.acquire():
+            if not await self._measure():
+                return False
+        listed = {*self._offered}
+        known = {} if is_periodic else self._policy.estimates
+        asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
+        tallies = await query_tallies(self._user, Side.DOWNLOAD, asked)
+        if tallies and not any(tallies.values()):
+            if not self.has_chosen:
+                cause = "none of the relays that count the collections' seeders has answered yet"
+                retry_s = CURATOR_RETRY_S if is_periodic else NEW_EDITION_DELAY_S
+                self._report(WaitingEvent("lookup", cause, retry_s, self._link))
+            return False
+        with await self._turns.acquire():
+            # An estimate without new counts stays as it is.
+            self._update_estimates(
+                {uri: [] for uri in (*known, *self._held) if uri in listed or uri in self._held} | tallies
+            )
+            await self._carry_out_plan(is_periodic)
+        self.has_chosen = self._offered.keys() <= listed
+        self._update_keeper()
+        self._report_holdings()
+        return True
+
+    async def answer_call(self, uri: ShareUri) -> bool:
+        """Makes room for a collection and has it fetched, if the allowance for calls permits that."""
+        await self._new_edition.wait_until(lambda: self._has_measured)
+        with await self._turns.acquire():
+            self._held |= {one: self._unfinished(one) for one in self._begun() if one not in self._held}
+            self._to_fetch = [one for one in self._to_fetch if one not in self._held]
+            if uri not in self._held:
+                if not (size := self._offered.get(uri)) or not await self._make_room_for_call(size):
+                    return False
+                self._held[uri] = MirroredCopy(size, whole=False, ours=True)
+                self._to_fetch = [one for one in self._to_fetch if one != uri]
+            self._called_until[uri] = self._host.now + CALLED_COPY_KEPT_S
+        self._update_keeper()
+        self._report_holdings()
+        return True
+
+    async def _make_room_for_call(self, size: int) -> bool:
+        kept = {*self._held} if self._is_limit_outdated else await self._kept()
+        kept.update(self._held.keys() - self._policy.estimates.keys())
+        drop = self._policy.plan_for_call(size, self._offered, self._held_sizes, kept, self._host.now)
+        if drop:
+            self._to_fetch = []  # Nothing else may take the room. The next choice plans afresh.
+            await self._evict(*drop)
+            self._update_keeper()
+        return drop is not None and size <= self._free_bytes and not self._has_unfinished_deletion
+
+    async def _kept(self) -> set[ShareUri]:
+        """Returns the copies that may not be deleted at present."""
+        shared, now = await self._shared_among(*self._held), self._host.now
+        self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > now}
+        others = (uri for uri, copy in self._held.items() if not copy.ours)
+        return {*others, *shared, *self._kept_until, *self._called_until, *self._policy.named}
+
+    @property
+    def _held_sizes(self) -> dict[ShareUri, int]:
+        return {uri: copy.size for uri, copy in self._held.items()}
+
+    def _begun(self) -> list[ShareUri]:
+        """Returns the downloads that keep their reserved space, although they may have stored nothing yet."""
+        started = (uri for uri in self._to_fetch if uri in self._keeper.started)
+        return [uri for uri in (*started, *self._called_until) if uri in self._offered]
+
+    def _unfinished(self, uri: ShareUri) -> MirroredCopy:
+        return MirroredCopy(self._offered[uri], whole=False, ours=True)
+
+    async def _measure(self) -> bool:
         try:
             await self._host.await_blocking_job(
                 self._keeper.job_queue, self._copies.discard_abandoned_repairs
@@ -208,9 +296,8 @@ class MirrorCurator:
             return False
         self._update_room()
         self._stranded = {uri for uri, copy in found.items() if not (copy.whole or uri in measured_for)}
-        # A download that has started but has stored nothing yet keeps its reserved space for one more period.
-        begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
-        self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
+        self._called_until = {uri: at for uri, at in self._called_until.items() if at > self._host.now}
+        self._held = {uri: self._unfinished(uri) for uri in self._begun()} | found
         # Until the new choice has been made, a collection that is left out here has not been given up.
         self.has_chosen &= all(uri in self._held for uri in self._to_fetch)
         self._to_fetch = []
@@ -219,39 +306,23 @@ class MirrorCurator:
             uri, size = self._copies.refused_sizes.popitem()
             if uri in self._offered:
                 self._offered[uri] = size
-        shared = await self._shared_among(*self._held) if is_periodic else ()
-        listed = {*self._offered}
-        known = {} if is_periodic else self._policy.estimates
-        asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
-        tallies = await query_tallies(self._user, Side.DOWNLOAD, asked)
-        if tallies and not any(tallies.values()):
-            if not self.has_chosen:
-                cause = "none of the relays that count the collections' seeders has answered yet"
-                retry_s = CURATOR_RETRY_S if is_periodic else NEW_EDITION_DELAY_S
-                self._report(WaitingEvent("lookup", cause, retry_s, self._link))
-            return False
-        # An estimate without new counts stays as it is.
-        tallies = {uri: [] for uri in known if uri in listed or uri in self._held} | tallies
-        self._update_estimates(tallies)
-        self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > self._host.now}
-        offered = {uri: size for uri, size in self._offered.items() if uri in tallies}
+        self._has_measured, self._has_unfinished_deletion = True, False
+        self._new_edition.notify()
+        return True
+
+    async def _carry_out_plan(self, is_periodic: bool) -> None:
+        kept = await self._kept() if is_periodic else ()
+        offered = {uri: size for uri, size in self._offered.items() if uri in self._policy.estimates}
         if not self._is_limit_outdated:
             await self._trim_stranded_copies(offered)
-        held = {uri: copy.size for uri, copy in self._held.items()}
         upload = (self._user.links.uplink.ceiling or math.inf) * self._period
         if is_periodic and not self._is_limit_outdated:
-            kept = {uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours}
-            kept.update(shared)
-            plan = self._policy.plan_downloads_and_deletions(offered, held, kept, upload)
+            plan = self._policy.plan_downloads_and_deletions(offered, self._held_sizes, kept, upload)
         else:
-            plan = self._policy.plan_downloads_into_free_space(offered, held, upload)
+            plan = self._policy.plan_downloads_into_free_space(offered, self._held_sizes, upload)
         self._to_fetch = plan.take
         for uri in plan.drop:
             await self._evict(uri)
-        self.has_chosen = self._offered.keys() <= listed
-        self._update_keeper()
-        self._report_holdings()
-        return True
 
     async def _trim_stranded_copies(self, offered: dict[ShareUri, int]) -> None:
         """Gives up the odd pieces of unlisted editions, but only if a listed one needs their room."""
@@ -285,33 +356,56 @@ class MirrorCurator:
     async def _shared_among(self, *uris: ShareUri) -> Collection[ShareUri]:
         return await self._find_shared(uris) if self._find_shared else ()
 
-    async def _evict(self, uri: ShareUri) -> None:
-        """Deletes a copy if its publisher proves to have all of it, and otherwise resumes seeding it."""
+    async def _evict(self, *uris: ShareUri) -> None:
+        """Deletes each copy whose publisher proves to have all of it, and resumes seeding the others."""
+
+        async def settle(uri: ShareUri) -> None:
+            with await places.acquire():
+                events[uri] = await self._delete_if_proven(uri)
+            news.notify()
+
+        events: dict[ShareUri, Event | None] = {}
+        news, places = ConditionVariable(self._host), Semaphore(self._host, MAX_CONCURRENT_EVICTIONS)
+        with TaskGroup(self._host) as group:
+            for uri in uris:
+                group.spawn(uri, settle(uri))
+            await news.wait_until(lambda: len(events) == len(uris))
+        gone = [uri for uri, event in events.items() if isinstance(event, MirrorCopyDeleted)]
+        if gone and not self._has_unfinished_deletion:
+            await self._measure_again()  # Files that another edition shares have not been freed.
+        self._held = {uri: copy for uri, copy in self._held.items() if uri not in gone}
+        self._withdrawn.clear()
+        for event in filter(None, events.values()):
+            self._report(event)
+
+    async def _delete_if_proven(self, uri: ShareUri) -> Event | None:
         host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
         queue = disk_job_queue_name(uri, place)
         if await self._shared_among(uri):  # It has been shared since the choice began.
-            return
-        self._withdrawn = uri
-        self._update_keeper()
+            return None
+
+        async def withdraw() -> Manifest:
+            self._withdrawn.add(uri)
+            self._update_keeper()
+            return await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
+
         try:
-            manifest = await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
             is_witness = partial(self._keeper.is_publishers_seeder, uri)
-            check = partial(self._user.check_availability, manifest, is_witness, host.now)
-            if not await host.await_callback(check):
+            line = self._user.line_to_publisher(uri, is_witness, SEEDERS_TRIED_AT_ONCE)
+            if not await check_availability(line, withdraw):
                 raise StoreError("the catalogue's publisher did not prove to have a complete copy")
+            if not await self._keeper.retract(uri):
+                raise StoreError("the catalogue's publisher counts on it, and could not be told")
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
-            await self._measure_again()  # Files that another edition shares have not been freed.
-            del self._held[uri]
             event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Its publisher seeds it."
             )
         except UnfinishedDeletionError as error:
-            del self._held[uri]
-            self._to_fetch = []  # The room is not free yet.
+            self._to_fetch, self._has_unfinished_deletion = [], True  # The room is not free yet.
             event = MirrorCopyDeleted(
                 str(uri),
                 f"Began to delete the copy in {place}, which its publisher seeds, and will finish later:"
@@ -326,8 +420,7 @@ class MirrorCurator:
             # scanned.
             host.run(queue, partial(self._copies.cancel_deletion, uri), no_op_callback, no_op_callback)
         await host.await_blocking_job(queue, no_op_callback)  # Wait for the job that restores the copy.
-        self._withdrawn = None
-        self._report(event)
+        return event
 
     async def _measure_again(self) -> None:
         try:
@@ -366,7 +459,7 @@ class MirrorCurator:
         Complete copies come first, so that they are served again soon after a restart.
         """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
-        wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
+        wanted = [uri for uri in wanted if uri in self._offered and uri not in self._withdrawn]
         wanted = [uri for uri in wanted if uri not in self._stranded]
         if self._free_bytes < 0:  # An unfinished copy must not grow until room has been made for all of it.
             wanted = [uri for uri in wanted if self._held[uri].whole or uri in self._keeper.saved]
@@ -394,6 +487,12 @@ class MirrorCurator:
         if unlisted:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+            )
+        if lacking := sum(uri not in sizes for uri in self._policy.named):
+            message += f" Of those that you named, {lacking} must wait for room or for a seeder."
+        if self._unknown_names:
+            message += (
+                f" The catalogue lists nothing called {', '.join(map(shown, sorted(self._unknown_names)))}."
             )
         if self._is_limit_outdated:
             message += (

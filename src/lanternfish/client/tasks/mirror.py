@@ -26,10 +26,10 @@ from lanternfish.client.tasks.catalogue_mirror import (
 )
 from lanternfish.client.tasks.companions import mirror_descriptions
 from lanternfish.client.tasks.previews import PreviewMirror
+from lanternfish.client.tasks.pruning import shared_among
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import requests
-from lanternfish.library.database import Database
 from lanternfish.library.gate import CopiedCollection, Edition
 from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import MirrorRole, seeding_roles_of
@@ -132,7 +132,8 @@ class MirrorTask(TransferTask):
                 is_private=self._is_private,
                 has_private_file=self._has_private_file,
                 make_room=self._make_room,
-                shared_among=self._shared_among,
+                shared_among=partial(shared_among, client, real_folder),
+                keep=request.keep,
                 note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
                 note_origin=partial(note_origin, client.library.database, str(self._uri)),
                 pass_on_descriptions=partial(
@@ -171,27 +172,6 @@ class MirrorTask(TransferTask):
             self.update_resume_data(round=transfer.round)
             await self.client.save_resume_data()
         return True
-
-    async def _shared_among(self, uris: Iterable[ShareUri]) -> list[ShareUri]:
-        """Returns the collections whose copies overlap a path that this home shares or publishes.
-
-        That includes the transfers of a daemon that has stopped. If those cannot be read, it returns all.
-        """
-        library, choices, roots = self.client.library, self.client.choices, set[Path]()
-        if not library.database.for_daemon and library.database.path.exists():
-            onlooker = partial(Database, library.home, for_daemon=True, is_onlooker=True)
-            try:
-                choices = await self.host.await_blocking_job(
-                    CATALOGUE_JOB_QUEUE, lambda: onlooker().read_snapshot()
-                )
-            except (OSError, Refused):
-                return [*uris]
-        for transfer in choices.transfers.values():
-            roots.update(map(Path, transfer.roots.values()))
-            roots.update(Path(root) for root, _ in choices.current_paths_and_links(transfer))
-        around = {folder for root in roots for folder in root.parents}
-        places = ((uri, mirrored_copy_folder(uri, self._real_folder)) for uri in uris)
-        return [uri for uri, place in places if place in around or roots & {place, *place.parents}]
 
     def _make_room(self, collections: int) -> None:
         """Ends the longest mirrors until the rest fit. Raises Refused if this is one of them."""
@@ -306,7 +286,8 @@ class MirrorTask(TransferTask):
 
     def store_of(self, uri: ShareUri) -> PieceStore | None:
         """Returns the store of a complete copy that is being seeded."""
-        return self._mirror.stores.get(uri) if self._mirror and self.is_running else None
+        store = self._mirror.stores.get(uri) if self._mirror and self.is_running else None
+        return store if isinstance(store, PieceStore) else None
 
     def job_queue_of_copy(self, uri: ShareUri) -> str:
         return disk_job_queue_name(uri, mirrored_copy_folder(uri, Path(self.path)))
@@ -323,6 +304,11 @@ class MirrorTask(TransferTask):
 
     def watched_queues(self) -> Iterable[str | None]:
         return *self.awaited_queues(), self.job_queue, self._editions_queue
+
+    def extra_summary(self) -> dict[str, Any]:
+        if not self._mirror:
+            return {"mirror_name": None, "served_bytes": 0}
+        return {"mirror_name": self._mirror.reporter.name, "served_bytes": self._mirror.served.total_bytes}
 
     def why_withheld(self) -> str | None:
         # A mirror must run to fetch a newer edition than its home's own.
