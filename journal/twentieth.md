@@ -48,3 +48,20 @@ Where users draw at a steady pace, duty grows in proportion to age. Where they c
 A newcomer's weight as a free hop is at most its capacity, which an attacker already gets by never letting a key become stable.
 
 **The second question** is whether newcomers now fill. That needs downloads that outlast several replacements, among enough relays that one is a small part, and so the same twentieth.
+
+## The second run
+
+It had that change, and readers that [stay at a public seeder](waste.md) which is briefly full. It gave **1.74 / 2.12, and 3.54 at worst,** with relays 88% busy and 6.12 relayed
+bytes, in 74 core-hours. These machines were slower: relays spent 378 processor seconds on a GB, against 313. Measured from outside, the median machine was 70% busy, and the busiest 80%.
+
+| side and Mbit/s | back at | from 120 s | 240 | 360 | 480 | 600 | 720 | 840 | 960 | 1,080 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `seed`, 138 | 720 s | 94 | 96 | 97 | 94 | 0 | 37 | 78 | 67 | 59 |
+| `download`, 132 | 660 s | 90 | 95 | 93 | 46 | 3 | 30 | 36 | 39 | 46 |
+| `seed`, 48 | 360 s | 97 | 0 | 49 | 92 | 89 | 82 | 58 | 61 | 47 |
+
+Newcomers' idle points fell from 9.8 to 5.8, but the other relays' rose from 7.8 to 10.0. So **the network gained about two points, and not the four that newcomers did.** Two things
+hold them back. Those on the `download` side stop near half, as if they were drawn as rendezvous points but not as middles, which the limit of 32 middles would explain. And in so young a network the expected duty
+soon grows, while the true one does not.
+
+**The third question** is what [pooling](pooling.md), the larger chunk and the relays' smaller margin add, and above all whether weights lower the median.
