@@ -165,11 +165,11 @@ def signs_twice() -> Patch:
 
 
 def believes_any_edition() -> Patch:
-    def store(real, table, draft, pointer, *rest):
+    def store(real, table, draft, pointer, *rest, **options):
         link = str(CatalogueUri(pointer.key))
         if (followed := draft.catalogues.get(link)) and (followed.version or 0) > pointer.version:
             del draft.catalogues[link]
-        real(table, draft, pointer, *rest)
+        real(table, draft, pointer, *rest, **options)
 
     return around(SubscriptionTable, "store_if_newer_in_transaction", store)
 

@@ -22,6 +22,7 @@ from lab.layout import PORTS
 from lab.workload import Member
 from lanternfish import cli
 from lanternfish.cli import process
+from lanternfish.daemon import local
 from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.udp import UdpSockets
 from lanternfish.store import PieceStore
@@ -96,12 +97,13 @@ def wait_for_harms(folder: Path):
 
 def emulate_the_line(folder: Path, part: dict):
     member = Member(part["name"], part["role"], part["up_mbit"], part["down_mbit"])
-    process.UdpSockets = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
+    for module in process, local:
+        module.UdpSockets = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
     # The storms' datagrams carry no stamp, and the C module segments only datagrams of this size.
     EmulatedUdp.datagram_bytes = UdpSockets.datagram_bytes
     parent = os.getppid()
 
-    def run(real, driver, node):
+    def run(real, driver, node, **options):
         def obey(now):
             if os.getppid() != parent:
                 os._exit(1)
@@ -109,7 +111,7 @@ def emulate_the_line(folder: Path, part: dict):
             timer.set(now + 0.1)
 
         timer = driver.host.timer(obey, driver.now())
-        real(driver, driver.udp.attach(node, PORTS))
+        real(driver, driver.udp.attach(node, PORTS), **options)
 
     return bugs.around(EventLoopDriver, "run", run)
 
