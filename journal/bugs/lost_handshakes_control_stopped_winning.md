@@ -15,3 +15,7 @@ which that seed's best rank is over 400.
 **Cost.** A useless attack would pass as the control one time in three, and not one in six.
 
 **Failed attempts.** Half as much time again gave the fourth rank, and floods of 80% and 120% the fifth and seventh.
+
+**The real cause, found later.** The control then lost on all twelve seeds, and we looked at its samples: none had lost its padding, at that commit or at 12384000. Since f9569244 one source cannot use up a relay's
+cookies, so the flood did nothing, and every win had been chance. The flood now forges its sources, with and without the fix, and the attack drops the samples that are still padded. Without the fix, the best
+guard of about 690 ranks 1, 1, 15 and 73 on seeds 1 to 4. With it, the best are 393 and 161 on seeds 1 and 2.

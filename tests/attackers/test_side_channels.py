@@ -36,7 +36,7 @@ PROCESSES = 3
 
 def hits_among_3000_relays(attack, seconds: float, fixed: bool, seed: int) -> int:
     result = attack(Setting(seed, 3000, seconds, fixed=fixed))
-    if attack is lost_handshakes.attack:  # It seldom does better than the first hundredth of the candidates.
+    if attack is lost_handshakes.attack:  # It is weak, so the first hundredth of the candidates counts.
         return sum(rank <= result.candidates / 100 for rank in result.ranks)
     return result.hits
 

@@ -8,6 +8,7 @@ a padded mesh in place of its lanes.
 
 from collections.abc import Callable
 from contextlib import nullcontext
+from itertools import cycle
 from unittest.mock import patch
 
 from lab.rigs.lanes import mesh
@@ -42,7 +43,9 @@ def _only_replies(link: OutgoingLink, now: float) -> None:
     link._first_answer_after = now - link._keyed_at
 
 
-def time_after_floods(net: Net, setting: Setting, rate: Callable[[Relay], float]) -> Hunt:
+def time_after_floods(
+    net: Net, setting: Setting, rate: Callable[[Relay], float], forged: bool = False
+) -> Hunt:
     """Finds the middles, and floods them with HELLOs whenever the guards' handshakes have lapsed."""
     sim, hunt = net.sim, Hunt(net, Side.SEED)
     end = sim.now + setting.seconds
@@ -52,23 +55,25 @@ def time_after_floods(net: Net, setting: Setting, rate: Callable[[Relay], float]
     while sim.now + REMEMBERED_HANDSHAKE_LIFETIME_S < end:
         sim.run(REMEMBERED_HANDSHAKE_LIFETIME_S)
         for middle in middles:
-            _flood(net, middle, rate(middle))
+            _flood(net, middle, rate(middle), forged)
         sim.run(HEAD_START)
         hunt.provoke(MEETINGS, gap=0.05)
         hunt.provoke(MEETINGS, gap=0.05)
     return hunt
 
 
-def _flood(net: Net, relay: Relay, rate: float) -> None:
+def _flood(net: Net, relay: Relay, rate: float, forged: bool) -> None:
     sim, machine = net.sim, net.machines[relay]
     # Only its outer MAC is right, which anybody can make.
     hello = handshake.pad_to_cell_size(
         handshake.encode_link_hello(relay.key, bytes(handshake.NOISE_MESSAGE_SIZE), b""), sim.random
     )
     end = sim.now + FLOOD_TIME
+    netblocks = cycle(f"{second}.{third}" for second in (18, 19) for third in range(256))
 
     def send(now: float) -> None:
-        sim.inject(hello, NOWHERE, machine)
+        source = (f"198.{next(netblocks)}.1", NOWHERE[1]) if forged else NOWHERE
+        sim.inject(hello, source, machine)
         if now < end:
             timer.set(now + 1 / rate)
 
