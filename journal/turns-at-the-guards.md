@@ -99,6 +99,9 @@ The last two rows also have [cheaper cells](waste.md#no-onion-layer-for-the-guar
 ## What is left
 
 - **The smallest downloads' median is 4-5 s later,** though their p95 is halved. They open one connection, learn their size, and only then open five more.
-  A flag for a small collection in the seeder's descriptor would tell them after the lookup, and spare the others their first connection.
+  We tried a flag for a small collection in the seeder's descriptor, which tells them after the lookup (`lab/experiments/small_flag.patch`). In the first 110 s of `overload-sizes`, seed 1, their median fell
+  from 10.5 s to 9.0 s, but all downloads together verified 2.5% less. The rest is the price of not building six circuits at once, which is what every arrival would have to do. So it is not in the product.
 - **Guards that all lie hold a download on roomy relays** for 16 minutes. The seeders' line held only downloads that had measured themselves slow.
+  A waiting download could probe the network, or read other relays' classes of load. We built neither, because every probe passes through those same guards, which could slow it or drop it. Three hostile guards
+  can stop a download for good in any case.
 - Relays are 86-90% busy, and the floor needs all of them.

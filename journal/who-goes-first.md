@@ -79,6 +79,22 @@ The form stays, and is simpler:
 **The judge did not confirm the gain at p95.** On `evening` the median fell by a tenth, but p95 was worse on two seeds of three. [The figures](where-the-time-goes.md) are too few to
 tell a loss from noise.
 
+### Was it noise?
+
+We played each design and the chosen rule on the same 120 seeds (7330 to 7449) of the flow model, in which all connections weigh the same. Each cell is the mean change from the chosen rule, whose own figures are
+2.43 / 6.08 / 8.39 on `evening` and 2.10 / 4.36 / 6.92 on `day`. The standard errors are 0.8 points at p50, and 2 at p95 and at the worst, or less.
+
+| p50 / p95 / worst | `evening` | `day` |
+|---|---|---|
+| the earlier rule, `with-ageing` | +11% / +15% / +14% | +8% / +5% / +1% |
+| `age_exponent=0.15` | 0% / -3% / -2% | 0% / +2% / -1% |
+| `age_exponent=0.3 reference_size=8` | +1% / 0% / -5% | -2% / +7% / +3% |
+| `virtual-time` | +2% / -3% / -3% | 0% / +10% / +1% |
+
+On one seed of `evening`, the p95 of two designs differs with a standard deviation of **21%.** The mean of three pairs is therefore uncertain by 12%, and the judge's 9% said nothing either way. Seeing a tenth there would take
+about twenty pairs. In the model the earlier rule is clearly worse, ageing changes these tails by 3% at most, and `virtual-time` loses on `day`. So ageing is no cure for an uneven day. It has since come back
+for another reason, which is to [let equal downloads end in turn](pooling.md).
+
 ## A lone fast download
 
 A download that is limited by a processor at either end grew to 27 connections, which cost its seeder a tenth of its rate. Connections that are faster than 400 chunks a second now grow by at most a half
