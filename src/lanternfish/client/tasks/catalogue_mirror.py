@@ -40,6 +40,7 @@ from lanternfish.host import Host, PathQueue, Semaphore, TaskGroup, no_op_callba
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import Manifest, ShareUri, shown
+from lanternfish.manifest.names import composed
 from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY, UserNode
 from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.runtime.errors import Refused
@@ -126,6 +127,7 @@ class CatalogueMirror:
         self.previews: dict[ShareUri, Previews] = {}  # Of those that have any.
         self.listed: Sequence[ShareUri] = ()  # The same, in the order of reports to the publisher.
         self.followed_version = 0
+        self.unknown_names: list[str] = []  # Those in `keep` that the edition does not list.
         self.served = ServedTotal()
         self._optional: set[ShareUri] = set()  # The earlier editions that it lacks. Perhaps everybody does.
         self._called: set[ShareUri] = set()  # The unfinished collections for which a crowd is waiting.
@@ -371,7 +373,7 @@ class CatalogueMirror:
         self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
         items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         earlier = {ShareUri.parse(item.link): item for item in catalogue.allowed_editions()}
-        self._optional = await self._lacking_among(earlier, items) - items.keys()
+        self._optional = await self._lacking_among(earlier, items) - items.keys() - self.saved.keys()
         self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
         self._items, self._earlier, self.followed_version = items, earlier, version
         self.previews = {uri: item.previews for uri, item in items.items() if item.previews}
@@ -384,7 +386,12 @@ class CatalogueMirror:
         self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
         if self._curator:
-            self._curator.set_candidate_collections(self._items, self._subscriber.edition_bytes, self._keep)
+            names = {*map(composed, self._keep)}
+            named = {
+                uri for uri, item in self._items.items() if composed(item.name) in names
+            } - earlier.keys()
+            self.unknown_names = sorted(names - {composed(self._items[uri].name) for uri in named})
+            self._curator.set_candidate_collections(self._items, self._subscriber.edition_bytes, named)
         else:
             self.set_wanted_collections(sorted(self._items, key=lambda uri: uri not in self._unchecked))
         self._permit.served_version = version

@@ -34,8 +34,7 @@ from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, Semaphore, TaskGroup, no_op_callback
-from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.manifest.names import composed
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.units import format_size
@@ -122,23 +121,20 @@ class MirrorCurator:
         # The unfinished copies that were unlisted at the last review, which reserved no room for their rest.
         self._stranded: set[ShareUri] = set()
         self._trimmed: set[ShareUri] = set()
-        self._unknown_names: set[str] = set()
         self._called_until: dict[ShareUri, float] = {}
         # A call and a choice take turns at changing the holdings. A survey is no part of a turn.
         self._turns = Semaphore(user.host, 1)
         self._has_measured = self._has_unfinished_deletion = False
 
     def set_candidate_collections(
-        self, items: dict[ShareUri, CatalogueEntry], reserved: int, keep: Collection[str] = ()
+        self, items: dict[ShareUri, CatalogueEntry], reserved: int, named: Collection[ShareUri] = ()
     ) -> None:
         """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
 
         `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
-        `keep` has the names of the collections that are taken first, and never deleted.
+        The `named` collections are taken first, and never deleted.
         """
-        names = {*map(composed, keep)}
-        self._policy.named = {uri for uri, item in items.items() if names and composed(item.name) in names}
-        self._unknown_names = names - {composed(items[uri].name) for uri in self._policy.named}
+        self._policy.named = named
         self._reserved = reserved
         self._update_room()
         self.has_chosen &= items.keys() <= self._offered.keys()
@@ -490,10 +486,6 @@ class MirrorCurator:
             )
         if lacking := sum(uri not in sizes for uri in self._policy.named):
             message += f" Of those that you named, {lacking} must wait for room or for a seeder."
-        if self._unknown_names:
-            message += (
-                f" The catalogue lists nothing called {', '.join(map(shown, sorted(self._unknown_names)))}."
-            )
         if self._is_limit_outdated:
             message += (
                 " Nothing is deleted, since the mirror was later given more space than this home remembers,"

@@ -228,7 +228,9 @@ class MirrorTask(TransferTask):
         verified, total = mirror.saved_and_wanted_bytes if mirror.knows_what_it_wants else known
         skipped = join_truncated([*map(shown, mirror.skipped.values())], 3)
         skipped_notice = skipped and f"Not mirrored, since it has a file that you excluded: {skipped}."
-        notices = repair_notice, skipped_notice, mirror.withdrawal_notice, self._holdings
+        unknown = join_truncated([*map(shown, mirror.unknown_names)], 3)
+        unknown_notice = unknown and f"The catalogue lists nothing called {unknown}."
+        notices = repair_notice, skipped_notice, unknown_notice, mirror.withdrawal_notice, self._holdings
         self.update_resume_data(
             name=shown(mirror.title)[:MAX_TITLE_CHARS] or None,
             verified_bytes=verified,

@@ -16,6 +16,7 @@ from lanternfish.library.requests import PruneMirror
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.library.validation import absolute_path, normalise_catalogue_link
 from lanternfish.manifest import ShareUri
+from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, StoreError
 
@@ -45,7 +46,13 @@ async def prune(client: TaskContext, request: PruneMirror) -> dict[str, Any]:
     uri, job = CatalogueUri.parse(normalise_catalogue_link(request.link)), client.host.await_blocking_job
     to, also = Path(absolute_path(request.to)), [Path(absolute_path(path)) for path in request.also]
     folder = await job(job_queue_of(to), partial(LOCAL_DISK.resolve, to))
-    copies = MirrorFolder(LOCAL_DISK, folder, uri, home=home_mark(client.host, uri))
+    if request.confirm and client.library.database.is_unconfirmed:
+        raise Refused(
+            "This home has been copied or restored. Nothing is deleted until you have confirmed it."
+        )
+    # Making the secret would mark the home as one that has seeded.
+    has_seeded = client.host.load_saved_value(SAVED_SEEDER_SECRET_KEY)
+    copies = MirrorFolder(LOCAL_DISK, folder, uri, home=home_mark(client.host, uri) if has_seeded else "")
     try:
         current = await job(CATALOGUE_JOB_QUEUE, current_links)
         spared = {*await shared_among(client, folder, await job(job_queue_of(folder), find_copies))}
