@@ -71,6 +71,24 @@ def test_a_mirror_ignores_calls_that_are_old_or_meant_for_others_or_signed_by_an
     scene.world.sim.run_until(lambda: scene.mirrors[0].serves(NEWS), 45)
 
 
+def test_a_restart_does_not_renew_the_allowance_for_calls(tmp_path):
+    scene = Scene(tmp_path, mirrors=1)
+    [mirror], sim = scene.mirrors, scene.world.sim
+    scene.announce_call(scene.signer)
+    sim.run_until(lambda: mirror.serves(NEWS), 45)
+    mirror.machine.kill(), mirror.machine.restart()
+    mirror.role._curator._period = 4 * HOUR_S
+    sim.run_until(lambda: mirror.serves(NEWS), 45)
+    sim.run(20)
+    mirror.role._curator._called_until.clear()
+    answers = []
+    mirror.machine.node.host.spawn(
+        mirror.role._curator.answer_call(OLD.uri), lambda *end: answers.append(end)
+    )
+    sim.run_until(lambda: answers, 45)
+    assert answers == [(False, None)] and mirror.has(NEWS)
+
+
 def test_no_call_makes_a_mirror_delete_or_stop_serving_the_last_copy(tmp_path):
     scene = Scene(tmp_path, mirrors=1)
     [mirror], sim = scene.mirrors, scene.world.sim

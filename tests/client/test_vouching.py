@@ -1,6 +1,8 @@
 """Tests for which of its seedings a publisher vouches, and that a mirror relies on no other."""
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.custody import desk_of
+from lanternfish.archive.pointer import CatalogueUri
 from tests.store.rig import put
 
 FILM = {"reel": bytes(500_000)}
@@ -32,7 +34,9 @@ def test_a_publisher_vouches_for_nothing_that_its_catalogue_does_not_list(owner,
         seedings = [one for one in user._seedings.values() if not one.closed]
         assert {"film", "diary", "borrowed"} <= {one.manifest.name for one in seedings}
         voucher_for = user._seeder.voucher_for
-        return {one.manifest.name for one in seedings if one.is_reported and voucher_for and voucher_for(one)}
+        desk = desk_of(CatalogueUri.parse(owner.client.choices.published_edition.link)).manifest.uri
+        vouched = (one.manifest for one in seedings if voucher_for and voucher_for(one))
+        return {manifest.name for manifest in vouched if manifest.uri != desk}
 
     film, maps, diary = (
         str(put(owner.folder / name, {"a": name.encode()})) for name in ("film", "maps", "diary")

@@ -18,7 +18,6 @@ from random import Random
 from statistics import fmean, median_high
 from typing import Generic, TypeVar
 
-from lanternfish.host import TokenBucket
 from lanternfish.rendezvous.messages import TopicTally
 
 # journal/mirrors.md has the measurements behind these constants.
@@ -138,7 +137,7 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
         self._deletable_bytes = 0.0
         self._charged: dict[CollectionKeyT, int] = {}  # What the last plan has taken from that allowance.
-        self._call_allowance = TokenBucket(disk)
+        self.calls_repaid_at = 0.0  # The Unix time from which calls have their whole allowance again.
 
     def refund_deletion(self, key: CollectionKeyT) -> None:
         """Call this if a copy had to be kept. Its attempts could otherwise use up the allowance for ever."""
@@ -225,12 +224,11 @@ class MirrorPolicy(Generic[CollectionKeyT]):
                 drop.append(key)
                 free += held[key]
         cost = max(size, sum(held[key] for key in drop))
-        allowance = self._call_allowance
-        if free < size or cost > allowance.available_tokens(
-            CALL_FRACTION_PER_DAY * allowance.burst / DAY_S, now
-        ):
+        whole_s = DAY_S / CALL_FRACTION_PER_DAY
+        owed_s = min(max(0, self.calls_repaid_at - now), whole_s) + whole_s * cost / max(1, self.disk)
+        if free < size or owed_s > whole_s:
             return None
-        allowance.spend(cost)
+        self.calls_repaid_at = now + owed_s
         return drop
 
     def _ideal_holdings(

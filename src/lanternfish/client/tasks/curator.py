@@ -246,7 +246,10 @@ class MirrorCurator:
     async def _make_room_for_call(self, size: int) -> bool:
         kept = {*self._held} if self._is_limit_outdated else await self._kept()
         kept.update(self._held.keys() - self._policy.estimates.keys())
-        drop = self._policy.plan_for_call(size, self._offered, self._held_sizes, kept, self._host.now)
+        host, policy, key = self._host, self._policy, f"calls {self._copies.name}"
+        policy.calls_repaid_at = int.from_bytes(host.load_saved_value(key) or b"")
+        drop = policy.plan_for_call(size, self._offered, self._held_sizes, kept, host.unix_time(host.now))
+        host.save_value(key, math.ceil(policy.calls_repaid_at).to_bytes(8))
         if drop:
             self._to_fetch = []  # Nothing else may take the room. The next choice plans afresh.
             await self._evict(*drop)
