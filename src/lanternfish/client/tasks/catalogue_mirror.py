@@ -31,17 +31,16 @@ from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error, wait_until_writable
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
-from lanternfish.client.tasks.mirrored_copy import ServedTotal, watch_saved_copy
+from lanternfish.client.tasks.mirrored_copy import ServedTotal, home_mark, job_queue_of, watch_saved_copy
 from lanternfish.client.tasks.reporting import Reporter
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
-from lanternfish.crypto import derive_key
-from lanternfish.host import Host, PathQueue, Semaphore, TaskGroup, no_op_callback
+from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.manifest.names import composed
-from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY, UserNode
+from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -69,18 +68,6 @@ UNSEEDED_EDITION_RETRY_S = 3600.0  # For an earlier edition that is allowed, and
 # A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
 MAX_TITLE_CHARS = 200
 UNANNOUNCED_CAUSE = "everything is saved, but readers cannot find this mirror yet. Seeding needs UDP"
-
-
-def job_queue_of(folder: Path | str) -> str:
-    """Each mirror folder has its own job queue, so that one whose disk hangs stops no other."""
-    return PathQueue("mirror", folder)
-
-
-def home_mark(host: Host, uri: CatalogueUri) -> str:
-    """Tells this home's mirror of a catalogue from other homes' in the same folder."""
-    return derive_key(
-        host.persistent_secret(SAVED_SEEDER_SECRET_KEY), b"lanternfish mirror" + uri.key, 6
-    ).hex()
 
 
 class CatalogueMirror:
@@ -371,15 +358,17 @@ class CatalogueMirror:
             return is_replaced() or stands_in()
 
         self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
-        items = {ShareUri.parse(item.link): item for item in catalogue.collections}
-        earlier = {ShareUri.parse(item.link): item for item in catalogue.allowed_editions()}
-        self._optional = await self._lacking_among(earlier, items) - items.keys() - self.saved.keys()
+        allowed = catalogue.allowed_editions()
+        earlier = {ShareUri.parse(item.link): item for item in allowed}
+        lacking = await self._lacking_among(
+            earlier, (ShareUri.parse(one.link) for one in catalogue.collections)
+        )
         self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
-        self._items, self._earlier, self.followed_version = items, earlier, version
-        self.previews = {uri: item.previews for uri, item in items.items() if item.previews}
-        self.listed = [
-            ShareUri.parse(item.link) for item in (*catalogue.collections, *catalogue.allowed_editions())
-        ]
+        self.listed = [ShareUri.parse(item.link) for item in (*catalogue.collections, *allowed)]
+        self._items = dict(zip(self.listed, catalogue.collections, strict=False))
+        self._optional = {uri for uri in lacking if uri not in self._items and uri not in self.saved}
+        self._earlier, self.followed_version = earlier, version
+        self.previews = {uri: item.previews for uri, item in self._items.items() if item.previews}
         self._anthology.follow(catalogue, self._items, self._host.now)
         self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
         self.links = frozenset(item.link for item in self._items.values())
@@ -387,9 +376,8 @@ class CatalogueMirror:
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
         if self._curator:
             names = {*map(composed, self._keep)}
-            named = {
-                uri for uri, item in self._items.items() if composed(item.name) in names
-            } - earlier.keys()
+            named = {uri for uri, item in self._items.items() if composed(item.name) in names}
+            named -= earlier.keys()
             self.unknown_names = sorted(names - {composed(self._items[uri].name) for uri in named})
             self._curator.set_candidate_collections(self._items, self._subscriber.edition_bytes, named)
         else:

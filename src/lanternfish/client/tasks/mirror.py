@@ -22,9 +22,9 @@ from lanternfish.client.tasks.catalogue_mirror import (
     MAX_TITLE_CHARS,
     MIRROR_REVIEW_INTERVAL_S,
     CatalogueMirror,
-    job_queue_of,
 )
 from lanternfish.client.tasks.companions import mirror_descriptions
+from lanternfish.client.tasks.mirrored_copy import job_queue_of
 from lanternfish.client.tasks.previews import PreviewMirror
 from lanternfish.client.tasks.pruning import shared_among
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE

@@ -1,18 +1,34 @@
-"""Watches over a mirror's copies while they are seeded: whether they are still there, and what they serve."""
+"""Watches over a mirror's copies: whose they are, whether they are still there, and what they serve."""
 
 import contextlib
 from collections.abc import Callable, Iterator, Sized
 from functools import partial
+from pathlib import Path
 
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.saved_copy import find_gone_and_resized
-from lanternfish.host import Host
+from lanternfish.crypto import derive_key
+from lanternfish.host import Host, PathQueue
+from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY
 from lanternfish.store import Disk
 from lanternfish.store.saved import LocalCollection
 from lanternfish.swarm.upload import Seeding
 
 COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
 MAX_FILES_PER_PRESENCE_CHECK = 15_000  # Among all copies. With more, each file is looked for in its turn.
+
+
+def job_queue_of(folder: Path | str) -> str:
+    """Each mirror folder has its own job queue, so that one whose disk hangs stops no other."""
+    return PathQueue("mirror", folder)
+
+
+def home_mark(host: Host, uri: CatalogueUri) -> str:
+    """Tells this home's mirror of a catalogue from other homes' in the same folder."""
+    return derive_key(
+        host.persistent_secret(SAVED_SEEDER_SECRET_KEY), b"lanternfish mirror" + uri.key, 6
+    ).hex()
 
 
 async def watch_saved_copy(

@@ -9,7 +9,7 @@ from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.pruning import Pruning
 from lanternfish.client.task import TaskContext, user_message_for_error
-from lanternfish.client.tasks.catalogue_mirror import home_mark, job_queue_of
+from lanternfish.client.tasks.mirrored_copy import home_mark, job_queue_of
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.library.database import Database
 from lanternfish.library.requests import PruneMirror
