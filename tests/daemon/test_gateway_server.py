@@ -12,7 +12,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanternfish.daemon.page import gateway, visitors
+from lanternfish.daemon.page import gateway, playback, visitors
 from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime import Refused
 from lanternfish.store import DamagedPiecesError, SharedPath
@@ -152,3 +152,17 @@ def test_a_visitor_waits_beyond_its_allowance_of_requests_and_of_bytes(monkeypat
     monkeypatch.setattr(visitors, "asyncio", SimpleNamespace(sleep=sleep, Lock=asyncio.Lock))
     monkeypatch.setattr(visitors, "time", SimpleNamespace(monotonic=lambda: sum(slept)))
     asyncio.run(visit())
+
+
+def test_a_run_of_pieces_ends_as_soon_as_its_collection_is_withdrawn(room, monkeypatch):
+    async def require_offered(link, manifest):
+        if len(checks) == 2:  # Runs of one and of two pieces have begun.
+            raise Refused("withdrawn")
+        checks.append(link)
+
+    checks, room.require_offered = [], require_offered
+    monkeypatch.setattr(playback, "MAX_S_PER_PIECE_IN_RUNS", 600)
+    monkeypatch.setattr(gateway, "OFFER_VALIDITY_S", -1)  # As if the visitor took each piece slowly.
+    with pytest.raises(IncompleteRead) as cut:
+        room.ask().read()
+    assert cut.value.partial == REEL[: 2 * PIECE_SIZE]

@@ -12,6 +12,7 @@ import math
 import re
 import socket
 import threading
+import time
 from collections.abc import Coroutine, Sequence
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import unquote
@@ -26,12 +27,14 @@ from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE, IpAddress, Vi
 from lanternfish.daemon.player import PATIENCE_S
 from lanternfish.daemon.reading_room import CatalogueIsDark, NotOffered, ReadingRoom
 from lanternfish.directory.addresses import format_address, is_ipv6
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.wire import Address
 
 MAX_CONNECTIONS = 640  # Enough for 100 browsers, and well below the usual limit of 1,024 open files.
 MAX_QUERY_BYTES = 4096
+OFFER_VALIDITY_S = 0.05  # A visitor who takes a run of pieces faster than this needs one check for them all.
 PAGE_PATIENCE_S = 3  # A browser is kept waiting for only this long while a list of files is fetched.
 FEED_TYPE = "application/atom+xml"
 UNAVAILABLE = "This reading room cannot fetch that just now. Try again later, or tell whoever runs it."
@@ -143,8 +146,12 @@ class GatewayServer:
         async def send(response: web.StreamResponse, content: memoryview) -> None:
             await self._visitors.of(request).wait_to_receive(len(content))
             # A response can last for hours, and must end once its collection is no longer offered.
-            await self._on_node(self._room.require_offered(link, manifest))
-            await response.write(content)
+            checked_at = -math.inf
+            for at in range(0, len(content), PIECE_SIZE):
+                if time.monotonic() > checked_at + OFFER_VALIDITY_S:
+                    await self._on_node(self._room.require_offered(link, manifest))
+                    checked_at = time.monotonic()
+                await response.write(content[at : at + PIECE_SIZE])
 
         async def fetch(coming: list[int], has_begun: bool) -> bytes:
             patience = math.inf if has_begun else PATIENCE_S
