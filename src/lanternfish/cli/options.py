@@ -21,11 +21,13 @@ from click.core import ParameterSource
 
 from lanternfish.cli.named_paths import watched
 from lanternfish.cli.output import print_notice
+from lanternfish.directory import Network, parse_address
+from lanternfish.directory.versions import ReleaseVersion
 from lanternfish.runtime import Home, Refused, units
+from lanternfish.runtime.network_file import load_network_file, network_for_user, require_network
 from lanternfish.system.text import decode_leniently, decode_text
 
 if TYPE_CHECKING:
-    from lanternfish.directory import Network
     from lanternfish.manifest.citation import Citation
 
 CommandFunction = Callable[..., Any]
@@ -49,18 +51,6 @@ class ParsedParamType(click.ParamType):  # type: ignore[type-arg]
             return self._parse(value) if isinstance(value, str) else value
         except ValueError as error:
             self.fail(str(error), param, ctx)
-
-
-def _parse_address(text: str) -> object:
-    from lanternfish.directory import parse_address
-
-    return parse_address(text)
-
-
-def _parse_release(text: str) -> object:
-    from lanternfish.directory.versions import ReleaseVersion
-
-    return ReleaseVersion.parse(text)
 
 
 def _parse_link(text: str) -> "Citation":
@@ -96,11 +86,11 @@ def _parse_seconds(text: str) -> float:
     raise ValueError(f"{text!r} is not a number of seconds. Write one such as 1 or 0.5, and at least 0.01.")
 
 
-ADDRESS_PARAM_TYPE = ParsedParamType("host:port", _parse_address)
+ADDRESS_PARAM_TYPE = ParsedParamType("host:port", parse_address)
 DURATION_PARAM_TYPE = ParsedParamType("duration", units.parse_duration)
 SHARE_LINK_PARAM_TYPE = ParsedParamType("link", _parse_link)
 RATE_PARAM_TYPE = ParsedParamType("rate", units.parse_rate)
-RELEASE_PARAM_TYPE = ParsedParamType("release", _parse_release)
+RELEASE_PARAM_TYPE = ParsedParamType("release", ReleaseVersion.parse)
 SECONDS_PARAM_TYPE = ParsedParamType("seconds", _parse_seconds)
 SIZE_PARAM_TYPE = ParsedParamType("size", units.parse_size)
 
@@ -134,20 +124,16 @@ class CommonOptions:
     json: bool
 
     @functools.cached_property
-    def named_network(self) -> "Network | None":
+    def named_network(self) -> Network | None:
         """The network from the named or saved network file. It is cached, since the file may be a pipe.
 
         It may differ from the home's, so a user's node must run on `network_if_configured` instead.
         """
-        from lanternfish.runtime.network_file import load_network_file
-
         return load_network_file(self.home, self.network_file)
 
     @functools.cached_property
-    def network_if_configured(self) -> "Network | None":
+    def network_if_configured(self) -> Network | None:
         """The network for a user's node. Raises Refused if `--network` names another than the home's."""
-        from lanternfish.runtime.network_file import network_for_user
-
         network = self.named_network and network_for_user(self.home, self.named_network)
         if network != self.named_network:
             print_notice(
@@ -156,9 +142,7 @@ class CommonOptions:
             )
         return network
 
-    def require_network(self) -> "Network":
-        from lanternfish.runtime.network_file import require_network
-
+    def require_network(self) -> Network:
         return require_network(self.network_if_configured)
 
 

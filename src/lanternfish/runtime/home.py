@@ -36,9 +36,10 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from lanternfish import system
+from lanternfish.directory import Network
+from lanternfish.directory.consensus import Consensus
 from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.runtime.errors import Refused, describe_os_error, is_due_to_full_disk
 from lanternfish.runtime.saved_state import SavedState
@@ -50,10 +51,6 @@ from lanternfish.wire.stamps import (
     encode_format_stamp,
     parse_format_stamp,
 )
-
-if TYPE_CHECKING:  # Importing these would add a third to the time of a command such as `status`.
-    from lanternfish.directory import Network
-    from lanternfish.directory.consensus import Consensus
 
 HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conversions.py` lists.
 FIRST_FORMAT_WITH_LIBRARY = 2
@@ -161,14 +158,12 @@ class Home:
     def open_saved_state(self, role: str) -> SavedState:
         return SavedState(self.ensure_folder() / f"{role}.db")
 
-    def time_of_saved_list(self, network: "Network") -> int:
+    def time_of_saved_list(self, network: Network) -> int:
         """Returns the Unix time of the user's list of relays, or 0 unless this network has signed it."""
         return self.saved_list(network).serial
 
-    def saved_list(self, network: "Network") -> "Consensus":
+    def saved_list(self, network: Network) -> Consensus:
         """Returns the user's list of relays, or an empty one unless this network has signed it."""
-        from lanternfish.directory.consensus import Consensus
-
         document = SavedState(self.path / "user.db").read_value(SAVED_CONSENSUS_KEY) or b""
         with contextlib.suppress(Malformed):
             return Consensus.empty(network).parse_and_verify_next(document)
