@@ -2,8 +2,8 @@
 
     python -m lab.benchmarks.holdings [SECTION ...] [--command PATH ...] [--trials N] [--scale FRACTION]
 
-The sections are files, namesakes, hashing, downloads, collections, gateway and status. Each `--command` is
-the `lanternfish` program of one release. They take turns, and each trial has a new network and new homes.
+The sections are files, namesakes, hashing, downloads, collections, gateway, status and others. A `--command`
+is the `lanternfish` program of one release. They take turns, and each trial has a new network and new homes.
 A row has the elapsed seconds of each trial, and in brackets the processor seconds of the command and of its
 home's daemon. Inputs are in the page cache, below TMPDIR, which should be on the disk that is to be measured.
 """
@@ -19,7 +19,7 @@ import tempfile
 import time
 import urllib.parse
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -88,7 +88,7 @@ class Trial:
     def run(self, home: str, *words: object) -> dict[str | None, Event]:
         """Runs a command to its end, and returns its last event of each kind."""
         process = self.start(home, *words)
-        events = [*map(json.loads, process.stdout or ())]
+        events = [json.loads(line) for line in process.stdout or () if line.startswith("{")]
         assert not process.wait(), (self.root / "log").read_text()[-2000:]
         return {event.get("event"): event for event in events}
 
@@ -103,10 +103,9 @@ class Trial:
     def timed(self, row: str, home: str) -> Iterator[None]:
         def processor_s() -> float:
             daemon = self.daemons.get(home)
-            status = Path(f"/proc/{daemon.pid}/stat").read_text().rpartition(")")[2] if daemon else "0 " * 13
-            return sum(os.times()[2:4]) + sum(map(int, status.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+            return sum(os.times()[2:4]) + (processor_s_of(daemon.pid) if daemon else 0)
 
-        began, used = time.monotonic(), processor_s()
+        used, began = processor_s(), time.monotonic()
         yield
         self.rows[row] = time.monotonic() - began, processor_s() - used
         print(f"{self._command}: {row}: {shown(self.rows[row])}", file=sys.stderr, flush=True)
@@ -114,6 +113,17 @@ class Trial:
     def time(self, row: str, home: str, *words: object) -> dict[str | None, Event]:
         with self.timed(row, home):
             return self.run(home, *words)
+
+
+def processor_s_of(pid: int) -> float:
+    """It includes the process's helpers, whether or not they have ended."""
+    ticks = 0
+    for status in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            fields = status.read_text().rpartition(")")[2].split()
+            if str(pid) in (status.parent.name, fields[1]):
+                ticks += sum(map(int, fields[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 def wait_for(process: subprocess.Popen[str], kind: str) -> Event:
@@ -280,7 +290,47 @@ def status(inputs: Path, scale: float) -> Section:
     return measure
 
 
-SECTIONS = {one.__name__: one for one in (files, namesakes, hashing, downloads, collections, gateway, status)}
+def others(inputs: Path, scale: float) -> Section:
+    """The remaining commands and calls. Two scales show which grow faster than their input."""
+    scans = fill(inputs / "scans", round(20_000 * scale), 300)
+    for number in range(round(400 * scale)):
+        fill(inputs / "shelf" / f"item {number}", 2, 300)
+
+    def measure(trial: Trial) -> None:
+        def time_each(home: str, *commands: Sequence[object]) -> None:
+            for words in commands:
+                name = " ".join(one for one in words if isinstance(one, str) and ":" not in one)
+                trial.time(f"{home}: {name}", home, *words)
+
+        folder, out = Path(shutil.copytree(scans, trial.root / "scans")), trial.root / "out"
+        trial.start_daemon("owner")
+        link = trial.run("owner", "share", folder, "--public")["sharing"]["link"]
+        time_each("reader", ["files", link], ["get", link, "--to", out, "--only", "box 0"])
+        trial.start_daemon("reader")
+        time_each("reader", ["get", link, "--to", out], ["bag", out / "scans", "--to", trial.root / "bag"])
+        id = trial.call("reader", "list")["transfers"][0]["id"]
+        for method in "show", "files":
+            with trial.timed(f"reader: the API's {method}", "reader"):
+                trial.call("reader", method, id=id)
+        (folder / "added").write_text("a new file")
+        link = trial.time("owner: share one more file", "owner", "share", folder, "--public")["sharing"][
+            "link"
+        ]
+        time_each("reader", ["get", link, "--to", out, "--update"], ["verify", out / "scans", "--accept"])
+        publish = "catalogue", "publish", "--subfolders", inputs / "shelf", "--title=Maps", "--public"
+        catalogue = trial.run("owner", *publish)["published"]["link"]
+        time_each("owner", ["list"], ["catalogue", "export"], ["verify", inputs / "shelf" / "item 0"])
+        trial.run("reader", "catalogue", "subscribe", catalogue)
+        time_each("reader", *(["catalogue", one] for one in ("list", "browse", "update")))
+        time_each("reader", ["catalogue", "search", "item"], ["remove", Path("scans")], ["stop"])
+        time_each("owner", ["share", folder, "--public", "--exclude", "box 0"], ["pause", Path("scans")])
+
+    return measure
+
+
+SECTIONS = {
+    one.__name__: one for one in (files, namesakes, hashing, downloads, collections, gateway, status, others)
+}
 
 
 def shown(figures: tuple[float, float]) -> str:
