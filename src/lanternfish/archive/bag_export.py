@@ -97,8 +97,7 @@ def export_as_bag(collection: LocalCollection, target: Path) -> None:
         except StoreError:
             info = {"External-Identifier": str(manifest.uri), "Internal-Sender-Identifier": manifest.name}
             write_tag_files(draft := payload.parent, info)
-        for parts, _ in walk_folder_tree(LOCAL_DISK, draft):
-            LOCAL_DISK.sync(draft.joinpath(*parts))
+        LOCAL_DISK.sync_all([draft.joinpath(*parts) for parts, _ in walk_folder_tree(LOCAL_DISK, draft)])
         LOCAL_DISK.rename(draft, target)
     LOCAL_DISK.sync(target.parent)
 

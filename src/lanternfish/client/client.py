@@ -12,9 +12,9 @@ import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from functools import partial
+from functools import cache, partial
 from operator import attrgetter
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from lanternfish.client.agenda import Agenda
 from lanternfish.client.download_order import DownloadOrder
@@ -42,6 +42,7 @@ from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_t
 from lanternfish.library.roles import SeedingRole
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
+from lanternfish.store.saved import UpdateFinder, saved_updates_in
 
 ResultT = TypeVar("ResultT")
 
@@ -121,6 +122,8 @@ class Client:
         self._table = TaskTable(self, self._waits.forget)
         self.transfers = self._table.by_id
         self._order = DownloadOrder()
+        # One search serves all the downloads of a folder.
+        self.updates_at_start = cast(UpdateFinder, cache(saved_updates_in))
         self._publications = PublicationLine(host)
         self._timer = host.timer(self._periodic_reconcile, now)
         self._sync_tasks_with_choices(now)

@@ -119,7 +119,7 @@ class KnownFiles:
 
     def note_listed_download(self, link: str, staging: Path) -> None:
         """Notes a download if it is the daemon's. A command's is listed nowhere once the command ends."""
-        if self._database.for_daemon:
+        if self._database.for_daemon and not _checksum_of(self._source_of_download(link, staging)):
             self.note_download(link, staging)
             if not self._database.choices.transfers_with_link(link):  # It may have been removed meanwhile.
                 self.forget_unlisted()

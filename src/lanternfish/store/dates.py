@@ -10,6 +10,7 @@ new inode, or a date that has moved by a time zone, somebody has written it, and
 
 import contextlib
 import struct
+import sys
 from array import array
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -80,7 +81,9 @@ class ModificationTimes:
         self._draft, self._final = staging / "draft", join_manifest_path(staging.parent.parent, manifest.name)
         size = 2 * _NUMBER.size * len(manifest.files)
         self._stored = read_or_empty_if_damaged(disk, self._path, 0, size).ljust(size, b"\0")
-        self._numbers = array("q", (number for (number,) in _NUMBER.iter_unpack(self._stored)))
+        self._numbers = array("q", self._stored)
+        if sys.byteorder == "big":
+            self._numbers.byteswap()
         self._saved = disk.stat(staging / "saved")
 
     def looks_edited(self, file: int, entry: FileStat) -> bool:

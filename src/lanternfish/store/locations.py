@@ -133,7 +133,7 @@ class FileLocations:
         folders, files = self.create_parent_folders(self.draft, empty), self._manifest.files
         for file in empty:
             self._disk.write(self.path_of(file), 0, b"", 0)
-        self._disk.sync_all([*map(self.path_of, empty), *folders])
+        self.sync([*map(self.path_of, empty), *folders])
         for file in selected:
             if files[file].size and file not in self.at_final_path:
                 draft = self._disk.stat(self.path_of(file))
@@ -261,8 +261,7 @@ class FileLocations:
         return [root.parent, *(root.joinpath(*parts) for parts in inside)]
 
     def sync(self, paths: Iterable[Path]) -> None:
-        for path in paths:
-            self._disk.sync(path)
+        self._disk.sync_all([*paths])
 
     def move_to_final_paths(self, files: Sequence[int]) -> None:
         """Durably moves complete files from the staging folder to their final paths."""

@@ -232,7 +232,7 @@ class PieceStore:
         for span, content in spans:
             if span.file in drafts:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
-        self._disk.sync_all([*drafts.values(), *folders])
+        locations.sync([*drafts.values(), *folders])
         replacing = [piece for piece in pieces if piece in self.unreadable]
         for piece in replacing:
             for span, content in self.manifest.unpack_parcel(piece, parcels[piece]):
@@ -590,7 +590,7 @@ class PieceStore:
             if all(span.file in found for span in manifest.file_spans(piece))
         }
         if files:
-            self._disk.sync_all([locations.path_under_root(locations.final, file) for file in files])
+            locations.sync(locations.path_under_root(locations.final, file) for file in files)
             locations.sync(locations.parent_folders(locations.final, files))
             # Without their dates, an edit of these files would be taken for corruption, and undone.
             ModificationTimes(self._disk, self._staging, manifest).record(entries)

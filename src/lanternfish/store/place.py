@@ -28,11 +28,13 @@ from lanternfish.store.removal import delete_working_files
 from lanternfish.store.saved import (
     DownloadRecord,
     LocalCollection,
+    UpdateFinder,
     downloads_saved_in_folder,
     edition_identity,
     name_of_former_edition,
     record_saved_files,
     records_saved_under_name,
+    saved_updates_in,
     staging_folder_name,
     unmark_other_saved_editions,
 )
@@ -246,10 +248,12 @@ def edition_saved_as(folder: Path, name: str, disk: Disk = LOCAL_DISK) -> str:
     return edition_identity(disk, records[0].path) if records else ""
 
 
-def successor_of(uri: ShareUri, folder: Path, disk: Disk = LOCAL_DISK) -> str | None:
+def successor_of(
+    uri: ShareUri, folder: Path, disk: Disk = LOCAL_DISK, updates_in: UpdateFinder = saved_updates_in
+) -> str | None:
     """Returns the `edition_identity` of the edition that has since been saved in this one's place."""
     staging = disk.resolve(folder) / STAGING_FOLDER / staging_folder_name(uri)
-    if disk.stat(staging / "saved") or not (name := name_of_former_edition(disk, staging)):
+    if disk.stat(staging / "saved") or not (name := name_of_former_edition(disk, staging, updates_in)):
         return None
     saved = edition_saved_as(folder, name, disk)
     if not saved or saved.startswith(staging.name):

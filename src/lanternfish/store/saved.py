@@ -5,9 +5,8 @@ Both can be read without the download's lock, so a collection can be verified wh
 
 import contextlib
 import hashlib
-import os
 import re
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypedDict
@@ -44,7 +43,12 @@ _SMALL_MANIFEST_BYTES = 1 << 16  # Reading this much costs little more than read
 # A record's name is a hash of its manifest, so its collection's name never changes. This has that name's
 # `file_name_collision_key` for each record that was read, so that one download need not read all the others.
 _NAME_KEYS: dict[str, str] = {}
-MAX_REMEMBERED_NAMES = 1 << 16  # Beyond this, all are forgotten, and are read again.
+# The saved records that had no lineage, by folder and name. An update that gives one a lineage now also calls
+# `record_former_edition`, so a search for an earlier release's updates need not look at them again.
+_FIRST_EDITIONS: set[tuple[str, str]] = set()
+MAX_REMEMBERED_RECORDS = 1 << 16  # In each of the two. Beyond this, some are read again.
+
+UpdateFinder = Callable[[Path, Disk], list[Path]]  # `saved_updates_in`, or one that shares its results.
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,7 +111,19 @@ def record_former_edition(disk: Disk, staging: Path, name: str) -> None:
     disk.sync(path.parent)
 
 
-def name_of_former_edition(disk: Disk, staging: Path) -> str | None:
+def saved_updates_in(folder: Path, disk: Disk = LOCAL_DISK) -> list[Path]:
+    """Returns a folder's records that are saved and have a lineage."""
+    parent, found, key = folder / STAGING_FOLDER, [], str(folder)
+    for id in record_names_in(folder, disk):
+        if (key, id) not in _FIRST_EDITIONS and disk.stat(parent / id / "saved"):
+            if disk.stat(parent / id / LINEAGE_FILE):
+                found.append(parent / id)
+            elif disk is LOCAL_DISK and len(_FIRST_EDITIONS) < MAX_REMEMBERED_RECORDS:
+                _FIRST_EDITIONS.add((key, id))
+    return found
+
+
+def name_of_former_edition(disk: Disk, staging: Path, updates_in: UpdateFinder) -> str | None:
     """Returns the name that this staging folder's edition had before another replaced it, if one has."""
     path, replaced = _former_edition_file(staging), staging.with_name(REPLACED_FILES_FOLDER)
     stored = read_or_empty_if_damaged(disk, path, 0, _NAME_TAIL_BYTES) if disk.stat(path) else b""
@@ -122,15 +138,10 @@ def name_of_former_edition(disk: Disk, staging: Path) -> str | None:
     # Some also left a lineage, which can be matched if this was the first edition to be saved there.
     lineage = lineage_after(staging.name.encode())
     with contextlib.suppress(OSError):
-        files = (os.path.join(id, LINEAGE_FILE) for id in record_names_in(staging.parent.parent, disk))
-        for other in [(staging.parent / file).parent for file, *_ in disk.examine(staging.parent, files)]:
+        for other in updates_in(staging.parent.parent, disk):
             is_next = edition_identity(disk, other) == other.name + lineage.hex()
-            if (
-                is_next
-                and disk.stat(other / "saved")
-                and (found := DownloadRecord(disk, other, None).manifest())
-            ):
-                return found.name
+            if is_next and (manifest := DownloadRecord(disk, other, None).manifest()):
+                return manifest.name
     return None
 
 
@@ -257,7 +268,7 @@ class DownloadRecord:
         """Whether this is the record's intact manifest, whose name is then remembered."""
         if staging_folder_name(ShareUri.for_manifest(encoded)) != self.path.name:
             return False
-        if len(_NAME_KEYS) >= MAX_REMEMBERED_NAMES:
+        if len(_NAME_KEYS) >= MAX_REMEMBERED_RECORDS:
             _NAME_KEYS.clear()
         if is_name_unambiguous(tail := encoded[-_NAME_TAIL_BYTES:]) and (
             name := recover_collection_name(tail)

@@ -40,7 +40,7 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.place import successor_of
-from lanternfish.store.saved import DownloadRecord, has_answered_request, note_answered_request
+from lanternfish.store.saved import DownloadRecord, UpdateFinder, has_answered_request, note_answered_request
 from lanternfish.store.unfinished import KeptDraft
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
@@ -50,6 +50,8 @@ MAX_UNTOLD_EVENTS = 8  # Beyond this many, the oldest is forgotten.
 
 class DownloadContext(TaskContext, Protocol):
     """What a download may use of the `Client`, which also finds the other editions of its collection."""
+
+    updates_at_start: UpdateFinder
 
     def downloads_saved_at(self, path: str) -> list["DownloadTask"]: ...
 
@@ -79,7 +81,7 @@ class DownloadTask(TransferTask):
     async def catch_up_with_destination(self) -> None:
         def read() -> dict[str, Any] | None:
             """It is a single job, so that it runs before the download locks its destination."""
-            if is_superseded(transfer):
+            if is_superseded(transfer, self.client.updates_at_start):
                 raise SupersededError
             if was_saved:
                 self.client.library.known_files.note_listed_download(str(self._uri), self.staging)

@@ -24,6 +24,7 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.place import edition_saved_as, successor_of
+from lanternfish.store.saved import UpdateFinder, saved_updates_in
 from lanternfish.store.source import DISCONNECTED_DISK_ERRORS, FULL_DISK_ERRORS
 from lanternfish.store.update import edition_named_by_marker
 
@@ -35,13 +36,13 @@ class SupersededError(StoreError):
         super().__init__("another edition has replaced this one; to bring it back, get it with --update")
 
 
-def is_superseded(transfer: Transfer) -> bool:
+def is_superseded(transfer: Transfer, updates_in: UpdateFinder = saved_updates_in) -> bool:
     """Whether the download was saved, and another edition has replaced it since it was last requested."""
     request = transfer.request
     assert isinstance(request, DownloadRequest)
     if request.replace and transfer.replaces_edition is None:
         return False  # An earlier release stored this update, so `edition_to_replace` judges it.
-    successor = successor_of(ShareUri.parse(request.link), Path(request.to))
+    successor = successor_of(ShareUri.parse(request.link), Path(request.to), LOCAL_DISK, updates_in)
     return successor not in (None, transfer.replaces_edition)
 
 
