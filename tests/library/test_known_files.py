@@ -1,8 +1,10 @@
 """Rot is recognised wherever its file is moved or copied, and a mere namesake is not taken for it."""
 
+import contextlib
 import os
 import shutil
 import sqlite3
+import threading
 import time
 from unittest.mock import Mock
 
@@ -138,6 +140,18 @@ def test_namesakes_are_read_once_for_all_the_files_that_have_their_name(tmp_path
     monkeypatch.setattr(known_files, "is_date_of_copy", compare := Mock(wraps=known_files.is_date_of_copy))
     share(library, second)
     assert compare.call_count == 30
+
+
+def test_a_file_is_noted_although_another_command_is_writing_to_the_index(tmp_path, library, own):
+    SharedPath.open(new := put(tmp_path / "new", {"reel": b"a reel"}), library.home.path / "hashes")
+    other = sqlite3.connect(library.home.path / "hashes/known.index", check_same_thread=False)
+    with contextlib.closing(other):
+        [(before,)] = other.execute("SELECT count(*) FROM files")
+        other.execute("BEGIN IMMEDIATE")
+        (end := threading.Timer(0.2, other.rollback)).start()
+        library.known_files.note_hashed(new)
+        end.join()
+        assert other.execute("SELECT count(*) FROM files").fetchone()[0] > before
 
 
 def test_a_backup_from_before_the_record_is_recognised_by_its_intact_pieces(tmp_path, library):

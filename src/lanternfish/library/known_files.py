@@ -74,7 +74,7 @@ CREATE TABLE IF NOT EXISTS files (
     trait, size, phase, content, modified, fingerprint, crc,
     PRIMARY KEY (trait, size, phase, content, modified)
 ) WITHOUT ROWID;
-BEGIN;
+BEGIN IMMEDIATE;
 """
 
 
