@@ -20,7 +20,7 @@ from typing import IO
 from lanternfish import system
 from lanternfish.manifest import HASH_SIZE, PIECE_SIZE, merkle
 
-MAX_HELPERS = 6  # The reading thread cannot keep more than this many busy.
+MAX_HELPERS = 4  # The reading thread cannot keep more than this many busy, and each takes memory.
 PIECES_PER_HELPER = 4
 BYTES_BEFORE_HELPERS_START = 256 << 20  # Hashing this much takes longer than starting them.
 MIN_FILE_BYTES = 4 * PIECE_SIZE  # A smaller file is hashed sooner than its helpers wake and answer.

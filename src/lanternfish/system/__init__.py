@@ -103,7 +103,9 @@ def has_hidden_flag(found: os.stat_result) -> bool:
 
 
 def usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    if sys.platform == "linux":
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
 
 
 def create_memory_file(size: int) -> int:
