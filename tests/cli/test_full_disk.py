@@ -46,7 +46,7 @@ cli.main()
 WITH_ONE_INODE_AT_A_TIME = """
 import itertools, os, subprocess
 from lanternfish import cli
-from lanternfish.cli import daemon, full_disk, output, transfers
+from lanternfish.cli import catalogue, daemon, full_disk, output, publishing, transfers
 from lanternfish.client import task
 
 disk, inodes = os.path.dirname(os.environ["LANTERNFISH_HOME"]), itertools.count(1)
@@ -63,7 +63,7 @@ def show(event, now):
 
 mount(f"nr_inodes={next(inodes)}")
 full_disk.RETRY_S = task.DISK_RETRY_S = 0.05
-for module in cli.catalogue, cli.publishing, daemon, full_disk, transfers:
+for module in catalogue, publishing, daemon, full_disk, transfers:
     module.print_event_json = show
 cli.main()
 """
@@ -256,6 +256,7 @@ def test_periodic_checks_go_on_after_the_homes_disk_was_full(reader, step):
 import errno
 from lanternfish import cli
 from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.cli import full_disk
 from lanternfish.runtime import Home
 
 def fail_twice(*arguments, real={step}, calls=[]):
@@ -264,7 +265,7 @@ def fail_twice(*arguments, real={step}, calls=[]):
         raise OSError(errno.ENOSPC, "No space left on device")
     return real(*arguments)
 
-{step}, cli.full_disk.RETRY_S = fail_twice, 0
+{step}, full_disk.RETRY_S = fail_twice, 0
 cli.main()
 """
     reader.command = [sys.executable, "-c", program]
