@@ -3,6 +3,7 @@
 import base64
 import io
 import shutil
+import sys
 from random import Random
 
 import pytest
@@ -15,6 +16,7 @@ from lanternfish.archive import previews
 from lanternfish.archive.previews import SHAPES, make_previews
 from lanternfish.client.tasks import previews as previewing
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
+from lanternfish.manifest import ManifestFile
 from tests.model.describing import given_out
 from tests.store.rig import put
 
@@ -137,3 +139,15 @@ def test_an_edition_does_without_those_that_it_cannot_make_and_the_next_makes_th
         owner.agree("publish", keep=True)
         owner.sim.run(1)
         assert len(given_out(owner.client.user_node._seedings.values(), "previews")) == 2
+
+
+def test_a_picture_that_kills_its_decoder_twice_is_passed_over(tmp_path, monkeypatch):
+    (tmp_path / "previews").mkdir()
+    cache, file = previews.PreviewCache(tmp_path), ManifestFile(("a.tif",), 1, bytes(32))
+    monkeypatch.setattr(previews, "make_previews", sys.exit)
+    for _ in range(2):
+        assert cache.lacking([file]) == [file]
+        with pytest.raises(SystemExit):
+            cache.add(file, b"x")
+    cache.add(file, b"x")
+    assert cache.parts_of(file) == {}

@@ -31,6 +31,8 @@ from lanternfish.store.removal import delete_working_files
 PREVIEWS_FOLDER = "previews"  # In a home, and also the name of a companion.
 MAX_PREVIEWED_PICTURES = 50_000  # In one collection, so that its companion can list them. Others get none.
 MIN_FREE_BYTES = 1 << 30  # No more previews are made once the home's disk has less room than this.
+# A picture gets none once the process has died this often while decoding it, as for lack of memory.
+MAX_ATTEMPTS = 2
 
 PreviewKind = Literal["thumbnail", "large"]
 
@@ -106,12 +108,16 @@ class PreviewCache:
         return shutil.disk_usage(self._folder.parent).free >= MIN_FREE_BYTES
 
     def add(self, file: ManifestFile, picture: bytes) -> None:
-        previews = make_previews(picture)
+        """Until the result is there, the file's length counts the attempts."""
+        path = self._folder / file.root.hex()
+        attempts = found.size if (found := LOCAL_DISK.stat(path)) and found.size <= MAX_ATTEMPTS else 0
+        LOCAL_DISK.write(path, 0, tally := bytes(min(attempts + 1, MAX_ATTEMPTS)), len(tally))
+        previews = make_previews(picture) if attempts < MAX_ATTEMPTS else {}
         header = msgspec.msgpack.encode(
             {kind: (len(one), hash_pieces(one)) for kind, one in previews.items()}
         )
         content = b"".join([(bytes([len(header)]) + header).ljust(_HEADER_BYTES), *previews.values()])
-        LOCAL_DISK.write(path := self._folder / file.root.hex(), 0, content, len(content))
+        LOCAL_DISK.write(path, 0, content, len(content))
         LOCAL_DISK.sync(path)
 
     def parts_of(self, file: ManifestFile) -> dict[PreviewKind, Part] | None:

@@ -1,6 +1,6 @@
 // Thumbnails, and the scans that browsers cannot read: TIFF and JPEG 2000. All are decoded inside picture.html.
 
-import { call, useQuery } from "./api.js";
+import { call } from "./api.js";
 import { fetchBytes, Fetching, fetchLibraries, useBytes } from "./fetching.js";
 import { keepPlace, placeIn } from "./navigation.js";
 import { html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
@@ -78,8 +78,10 @@ function DecodedScan({ link, file, zoomed, address, failure, waiting }) {
 
 // Stands in for a picture that is slow to fetch, until the reader asks for the original.
 export function Preview({ file, zoomed, previewOf, waiting, onOriginal }) {
-  const { result: source, error, isStale } = useQuery(previewOf && "picture", previewOf?.(file, "large"), { every: null });
-  const isComing = isStale && !error;
+  // It is asked for once. A query would be repeated, at its full size, after every action.
+  const [source, setSource] = useState();
+  useEffect(() => void (previewOf && call("picture", previewOf(file, "large")).then(setSource, () => setSource(null))), [Boolean(previewOf)]);
+  const isComing = previewOf && source === undefined;
   return html`
     <div class="actions">
       <small class="grow">${t(isComing || source ? (isScan(file) ? "viewer.previewOfScan" : "viewer.preview") : "viewer.noPreview")}</small>
