@@ -33,5 +33,5 @@ collection's text would be simpler, but a collection of 5,000 items would then m
 
 A command indexes only the lines that contain its words. Most of its time went on removing accents.
 
-**Left.** The filters for creator, decade and licence apply only to collections. The page describes files by spreadsheet alone, and so
-cannot clear a field. A description does not follow a renamed file. Asking the daemon's index would make a command's search instant.
+**Left.** The filters for creator, decade and licence apply only to collections. The page's dialog for one file does not show
+what was said of it before. A description does not follow a renamed file. Asking the daemon's index would make a command's search instant.

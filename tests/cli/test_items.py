@@ -27,12 +27,20 @@ def test_a_described_file_is_found_through_every_interface(page, archivist, read
     photos = put(archivist.folder / "photos", {f"IMG_004{n}.png": salted(picture("teal")) for n in (2, 3)})
     (sheet := archivist.folder / "items.csv").write_text(SHEET)
     visit(page, archivist)
-    typed = "--set", photos / "IMG_0043.png", "title", "A gull"
+    typed = "--set", photos / "IMG_0043.png", "creator", "A private name"
     catalogue = archivist.ask("catalogue", "publish", photos, "--title=Harbour", *typed)["link"]
     click(page, "Publish")
     expect(button(page, "Import descriptions…")).to_be_enabled()
     page.locator("input[type=file]").set_input_files(sheet)
     expect(page.locator("#altered")).to_contain_text("2 described files")
+    click(page, "Describe a file of photos")
+    page.get_by_label("Its path in this collection").fill("IMG_0044.png")
+    click(page, "Save")
+    expect(page.get_by_role("dialog")).to_contain_text("has no file 'IMG_0044.png'")
+    page.get_by_label("Its path in this collection").fill("IMG_0043.png")
+    page.get_by_label("Title", exact=True).fill("A gull")
+    page.get_by_label("Remove all that was said").check()
+    click(page, "Save")
     click(page, "Publish the new edition")
     expect(page.get_by_text("Nothing has changed")).to_be_visible()
     archivist.transfer(state="seeding")

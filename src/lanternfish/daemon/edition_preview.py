@@ -44,7 +44,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     with errors_as_refusals():
         library = library.after_moves_of(request)
         choices, last = library.database.read_snapshot(), last_published_catalogue(library.database)
-        csv, folders = request.csv, request.subfolders
+        csv, folders, packed_before = request.csv, request.subfolders, request.described_files
         request = interpret_publication(library.database, request, must_exist=False)
         skipped = skipped_subfolders(folders, request.paths)
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
@@ -62,8 +62,8 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
             row["status"] = "changed"
         if stated := imported.get(row["path"]):
             row["imported"] = stated.description.specified_elements()
-            if packed := request.described_files.get(row["path"]):
-                row["imported_files"] = base64.b64encode(packed).decode()
+        if (packed := request.described_files.get(row["path"])) and packed != packed_before.get(row["path"]):
+            row["imported_files"] = base64.b64encode(packed).decode()
     rows += [_blank(one.path, "removed") for one in succession.dropped if one.root and one.path not in absent]
     last_number = choices.published_edition.number if choices.published_edition else 0
     counts = Counter(row["status"] for row in rows)

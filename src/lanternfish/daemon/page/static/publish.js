@@ -183,7 +183,11 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
     if (file.size > MAX_CSV_BYTES) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV_BYTES) }));
     const csv = decodeText(new Uint8Array(bytes));
     if (csv === null || csv.includes("\0")) throw new Error(t("publish.csvNotUtf8", { name: file.name }));
-    const imported = await call("preview_edition", request({ descriptions: {}, csv }));
+    await adopt({ descriptions: {}, csv });
+  }
+  // Adds to the draft what the daemon makes of a spreadsheet, or of a file's description.
+  async function adopt(changes) {
+    const imported = await call("preview_edition", request(changes));
     const ofFiles = Object.fromEntries(imported.collections.filter((one) => one.imported_files).map((one) => [one.path, one.imported_files]));
     setDraft((latest) => ({ ...latest, descriptions: withImported(latest.descriptions, imported), described_files: { ...latest.described_files, ...ofFiles } }));
   }
@@ -233,6 +237,9 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
       <button aria-label=${t(`publish.${verb}Named`, { name })} onClick=${onClick}>${t(`publish.${verb}`)}</button>`;
     const describe = () => setDialog(html`
       <${Describe} collection=${one} typed=${draft.descriptions?.[path]} rules=${draft.choices?.[path]} onSave=${(fields) => saveDescription(one, fields)} onClose=${close} />`);
+    const describeFile = () => setDialog(html`
+      <${DescribeFile} collection=${one} rules=${draft.choices?.[path]} onClose=${close}
+        onSave=${(file, about) => adopt({ descriptions: { [`${path}/${file}`]: about } })} />`);
     const review = () => setDialog(html`
       <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => saveRules(path, rules)} onClose=${close} />`);
     const counts = { ...one, deleted: one.deleted - one.withdrawn };
@@ -243,7 +250,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
       <li key=${status === "removed" ? `${path}/` : path} class="stack tight">
         <div class="actions">
           <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${STATUS_COLOURS[status]}>${t(`edition.${status}`)}</span></h3>
-          ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
+          ${status !== "removed" && [button("describe", describe), one.files > 1 && button("describeFile", describeFile), button("review", review), button("leave", act(() => change(adding("without", path))))]}
           ${status === "removed" && !isDown && button("takeDown", act(() => call("exclude", { path, whole: true })))}
           ${status === "changed" && Boolean(trouble || counts.deleted || one.edited) && html`<${Moved} path=${path} name=${name} onMoved=${moving} />`}
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
@@ -369,6 +376,23 @@ function Describe({ collection: { path, name, about, cover, lasting_name }, type
       ${field("subject", { hint: t("hint.subject") })} ${field("cover", { list: "pictures", hint: t("hint.cover") })}
       <datalist id="pictures">${pictures.map((one) => html`<option value=${one}></option>`)}</datalist>
       <details><summary>${t("collection.more")}</summary><div class="pair">${[...OTHER_FIELDS, "lasting_name"].map((key) => field(key))}</div></details>
+    <//>`;
+}
+
+function DescribeFile({ collection: { path, name }, rules, onSave, onClose }) {
+  const names = useQuery("preview", { path, ...rules }, { every: null }).result?.files.names ?? [];
+  const field = (key, attributes) => html`<${Field} label=${t(`about.${key}`)} name=${key} ...${attributes} />`;
+  function save({ file, isAfresh, ...fields }) {
+    const cleared = isAfresh && { ...Object.fromEntries([...Object.keys(fields), "language", ...OTHER_FIELDS].map((key) => [key, ""])), subject: [] };
+    return onSave(file, { ...cleared, ...Object.fromEntries(Object.entries(fields).map(([key, value]) => [key, value.trim()]).filter(([, value]) => value)) });
+  }
+  return html`
+    <${Dialog} title=${t("publish.describeFileNamed", { name })} action=${t("common.save")} onSubmit=${save} onClose=${onClose}>
+      ${field("file", { list: "names", required: true, hint: t("hint.file") })}
+      <datalist id="names">${names.map((one) => html`<option value=${one}></option>`)}</datalist>
+      ${field("title")} ${field("description", { as: "textarea", rows: 3 })}
+      <div class="pair">${field("creator")} ${field("date")} ${field("rights")}</div>
+      <${Check} label=${t("publish.afresh")} name="isAfresh" />
     <//>`;
 }
 
