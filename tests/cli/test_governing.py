@@ -14,7 +14,7 @@ from tests.directory.test_guide import GUIDE
 pytestmark = pytest.mark.slow
 
 
-def test_two_founders_of_three_ban_a_relay_and_the_ban_outlasts_a_crash(tmp_path):
+def test_two_founders_of_three_ban_a_relay_and_the_ban_outlasts_their_disks(tmp_path):
     network, addresses = tmp_path / "network.toml", free_addresses(6)
     with contextlib.ExitStack() as stack:
         *founders, good, bad = (stack.enter_context(Person(tmp_path / name, network)) for name in "abcxy")
@@ -45,12 +45,21 @@ def test_two_founders_of_three_ban_a_relay_and_the_ban_outlasts_a_crash(tmp_path
         assert all(f"\n{name}" in metrics for name in re.findall(r"lanternfish_\w+", GUIDE.read_text()))
         wait_for(Directory(b.home).bans)
         assert Directory(b.home).ban(id)[0]["holds"]
-        for process in running[:2]:
+        wait_for(lambda: Directory(c.home).bans()[0]["holds"])
+        older = (a.home / "bans.txt").read_bytes()
+        a.ask("directory", "ban", "192.0.2.0/24")
+        wait_for(lambda: len(Directory(c.home).bans()) == 2)
+        for founder, process in zip((a, b), running, strict=False):
             process.kill()
-        a.start(*runs[0]), b.start(*runs[1])
+            for path in *founder.home.glob("directory.db*"), founder.home / "bans.txt":
+                path.unlink()
+        (a.home / "bans.txt").write_bytes(older)
+        for process in a.start(*runs[0]), b.start(*runs[1]):
+            process.wait_for("ready")
         relay.wait_for("waiting", lambda event: "banned" in event["cause"])
         assert id not in [one["id"] for one in Directory(c.home).relays()]
-        assert a.ask("directory", "bans").items() >= {"holds": True, "reason": "Drops #1"}.items()
+        wait_for(lambda: "192.0.2.0/24" in (a.home / "bans.txt").read_text())
+        assert Directory(a.home).bans()[0].items() >= {"holds": True, "reason": "Drops #1"}.items()
 
         with pytest.raises(Refused, match="one line"):
             Directory(b.home).ban(id, reason="a\n10.0.0.0/8")

@@ -1,12 +1,13 @@
 """A ban holds exactly while a majority of the authorities have it."""
 
+from functools import partial
 from ipaddress import ip_network
 
 import pytest
 
 from lab.rigs.directory import Federation, directory_client, key_of, secret
-from lanternfish.directory import relay_id
-from lanternfish.directory.authority.bans import MAX_BANS, BanList, parse_ban
+from lanternfish.directory import AuthoritySecret, relay_id
+from lanternfish.directory.authority.bans import MAX_BANS, BanList, SignedBans, parse_ban
 from lanternfish.directory.enrolment import ListingRuling, read_any_address, read_relay_description
 from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.relays import CONTACT_EXTENSION_TYPE, RELEASE_EXTENSION_TYPE
@@ -117,3 +118,34 @@ def test_a_colleagues_bad_list_is_dropped(encoded):
 def test_bans_survive_their_encoding():
     bans = [secret(1)[:16], parse_ban("192.0.2.9/24"), parse_ban("2001:db8::1")]
     assert [*BanList.decode(BanList(bans).encode()).bans] == bans
+
+
+@pytest.mark.parametrize("disks", ["old", "empty"])
+def test_authorities_that_return_with_other_disks_in_turn_get_their_bans_back(disks):
+    federation = Federation().settled()
+    (a, b, c, _), relay = federation.machines.values(), federation.relays[0]
+    for authority in a, b:
+        ban(authority, parse_ban("192.0.2.0/24"))
+    federation.periods(2)
+    backups = {one: dict(one.memory) if disks == "old" else {} for one in (a, b)}
+    for authority in a, b:
+        ban(authority, id := relay_id(key_of(relay)))
+    run_for_lists(federation, 2, c)
+    for authority in a, b:
+        authority.wipe()
+        authority.memory.update(backups[authority])
+        authority.restart()
+        for _ in range(5):
+            federation.periods(1)
+            assert not is_listed(relay, c)
+        assert [*authority.node.authority.bans.own.bans] == [id]
+
+
+def test_an_authority_cannot_forge_a_colleagues_bans():
+    federation = Federation().settled()
+    a, b, relay = federation.a, federation.b, federation.relays[0]
+    ban(a, id := relay_id(key_of(relay)))
+    forged = SignedBans(AuthoritySecret(secret("b")).public.signing, 1 << 60, bans=BanList([id]).encode())
+    a.host.timer(partial(a.node.authority.bans._send, forged.encode()), a.host.now)
+    federation.periods(4)
+    assert is_listed(relay, b) and not b.node.authority.bans.own.bans

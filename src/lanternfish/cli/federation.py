@@ -98,7 +98,7 @@ def run(
 ) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
-    from lanternfish.operator.governing import Governor, read_own_bans
+    from lanternfish.operator.governing import Governor
 
     members = [member.key.as_text for member in require_network(common.named_network).authorities]
     if not (common.home.path / "directory.key").exists():
@@ -108,16 +108,13 @@ def run(
     secret = common.home.load_or_create_secret("directory")
     if public_key_text(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
-    bans = read_own_bans(common.home)
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:
         governing.confirm_requirement(common, process.host, require, confirm)
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
         process.serve_metrics(lambda: node, metrics_port)
         node = AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice)
         listen_on_tcp(process.driver, node.links, (listen, listen6), tcp, tcp_listen)
-        governor = Governor(common.home, node, process.driver.call_and_wait)
-        if bans is not None:
-            governor.adopt(bans, now)
+        governor = Governor(common.home, node, process.driver.call_and_wait, now)
         process.run(node, answer=governor.answer)
 
 

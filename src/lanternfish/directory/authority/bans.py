@@ -1,15 +1,17 @@
 """Keeps out the relays that a majority of the authorities' operators have banned.
 
-Each authority tells the others its operator's bans, and remembers theirs. It goes on vouching for a relay
-that only a minority have banned, even if it is one of them. So a lone ban changes nothing while a colleague
-is down, and a ban that holds is not lifted by one.
+Each authority signs its operator's bans, with a version, and all pass on the newest that they hold. One that
+returns with an old or empty disk thus gets back its own too. An authority goes on vouching for a relay that
+only a minority have banned, even if it is one of them. So a lone ban changes nothing while another is down.
 """
 
 import hashlib
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from ipaddress import IPv4Network, IPv6Network, ip_network
+from typing import NamedTuple
 
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE
 from lanternfish.directory.authority.gossip import Gossip, SignedMessage
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import SignatureSubject, statement_to_sign
@@ -19,7 +21,7 @@ from lanternfish.directory.relays import RELAY_ID_SIZE, relay_id
 from lanternfish.host import Host
 from lanternfish.wire import Address, Malformed, Reader
 
-SAVED_BANS_KEY_PREFIX = "bans-"
+SAVED_BANS_KEY_PREFIX = "signed-bans-"
 MAX_BANS = 2000  # For each authority. Its operator cannot add more, and a longer list is dropped.
 # No ban is wider than this, by the size of its address. A slip in the prefix would empty the list.
 SHORTEST_BANNED_PREFIX = {4: 8, 16: 16}
@@ -90,8 +92,31 @@ class BanList:
         return self.includes(relay_id(key)) or any(self.includes(ip_network(host)) for host, _ in addresses)
 
 
+class SignedBans(NamedTuple):
+    """One authority's bans, in a form that any other can pass on. Of two, the greater tuple is the newer."""
+
+    author: bytes  # Its signing key.
+    version: int = 0  # This rises at each change. It is 0 if nothing is known.
+    signature: bytes = bytes(SIGNATURE_SIZE)
+    bans: bytes = b""
+
+    @property
+    def statement(self) -> bytes:
+        return b"lanternfish bans" + self.version.to_bytes(8) + self.bans
+
+    def encode(self) -> bytes:
+        return self.author + self.version.to_bytes(8) + self.signature + self.bans
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "SignedBans":
+        reader = Reader(encoded)
+        return cls(
+            reader.take(KEY_SIZE), reader.uint(8), reader.take(SIGNATURE_SIZE), reader.read_remaining()
+        )
+
+
 class BanRegister:
-    """Holds every authority's latest bans, and says which relays a majority of them cover."""
+    """Holds and passes on every authority's newest bans, and says which relays a majority of them cover."""
 
     def __init__(
         self, host: Host, gossip: Gossip, directory_client: DirectoryClient, secret: AuthoritySecret
@@ -100,23 +125,49 @@ class BanRegister:
         self._gossip = gossip
         self._directory_client = directory_client
         self._secret = secret
-        self._lists: dict[AuthorityKey, BanList] = {}
-        self._serials: dict[AuthorityKey, int] = {}  # Of each colleague's latest message.
-        self._timer = host.timer(self._announce)
-        gossip.on_bans = self._on_bans
+        self._held: dict[AuthorityKey, tuple[SignedBans, BanList]] = {}
+        self._on_caught_up: Callable[[float], object] | None = None
+        self._answered: set[AuthorityKey] = set()  # Those who have said what they hold of our bans.
+        self._askers: set[AuthorityKey] = set()  # Those who have asked that since the last regular message.
+        self._timer = host.timer(self._repeat)
+        if any(self._held_of(one.key)[0].version for one in directory_client.network.authorities):
+            self._timer.set(host.now)
+        gossip.on_bans = self._on_message
 
     @property
     def own(self) -> BanList:
-        return self._list_of(self._secret.public)
+        return self._held_of(self._secret.public)[1]
 
-    def set_own(self, bans: Iterable[Ban], now: float) -> None:
-        """Until this is called, as after the loss of a disk, colleagues keep what they last heard."""
-        self._store(self._secret.public, BanList(bans))
+    @property
+    def own_version(self) -> int:
+        return self._held_of(self._secret.public)[0].version
+
+    @property
+    def is_caught_up(self) -> bool:
+        """Whether a majority have been consulted, so that `own` is not from an old or empty disk."""
+        return 1 + len(self._answered) >= self._directory_client.network.majority_size
+
+    def catch_up(self, done: Callable[[float], object], now: float) -> None:
+        """Asks the others for the bans that they hold, until enough have answered."""
+        self._on_caught_up = done
+        self._timer.set(now)
+
+    def next_version(self, now: float) -> int:
+        return max(self.own_version + 1, int(self._host.unix_time(now)))
+
+    def set_own(self, bans: Iterable[Ban], now: float, version: int | None = None) -> None:
+        """Replaces all of this authority's bans, so catch up first."""
+        unsigned = SignedBans(
+            self._secret.public.signing, version or self.next_version(now), bans=BanList(bans).encode()
+        )
+        self._keep_if_newer(
+            self._secret.public, unsigned._replace(signature=self._secret.sign(unsigned.statement))
+        )
         self._timer.set(now)
 
     def by_authority(self) -> dict[AuthorityInfo, BanList]:
         """Returns the bans of the authorities that are in office."""
-        return {one: self._list_of(one.key) for one in self._directory_client.network.authorities}
+        return {one: self._held_of(one.key)[1] for one in self._directory_client.network.authorities}
 
     def banners_of(self, key: bytes, addresses: Collection[Address]) -> list[AuthorityInfo]:
         return [one for one, its in self.by_authority().items() if its.bans and its.covers(key, addresses)]
@@ -124,34 +175,59 @@ class BanRegister:
     def is_banned(self, key: bytes, addresses: Collection[Address]) -> bool:
         return len(self.banners_of(key, addresses)) >= self._directory_client.network.majority_size
 
-    def _list_of(self, author: AuthorityKey) -> BanList:
-        if author not in self._lists:
-            self._lists[author] = BanList.decode(self._host.load_saved_value(_saved_key(author)) or b"")
-        return self._lists[author]
+    def _held_of(self, author: AuthorityKey) -> tuple[SignedBans, BanList]:
+        if author not in self._held:
+            saved = self._host.load_saved_value(SAVED_BANS_KEY_PREFIX + author.signing.hex())
+            signed = SignedBans.decode(saved) if saved else SignedBans(author.signing)
+            self._held[author] = signed, BanList.decode(signed.bans)
+        return self._held[author]
 
-    def _store(self, author: AuthorityKey, bans: BanList) -> None:
-        self._lists[author] = bans
-        if (encoded := bans.encode()) != self._host.load_saved_value(_saved_key(author)):
-            self._host.save_value(_saved_key(author), encoded)
+    def _keep_if_newer(self, author: AuthorityKey, signed: SignedBans) -> None:
+        if signed.version and signed > self._held_of(author)[0]:
+            if not author.verify_signature(signed.statement, signed.signature):
+                raise Malformed("list of bans is not signed by its author")
+            self._held[author] = signed, BanList.decode(signed.bans)
+            self._host.save_value(SAVED_BANS_KEY_PREFIX + author.signing.hex(), signed.encode())
+            self._timer.set_no_later_than(self._host.now + self._directory_client.periods.probe)
 
-    def _announce(self, now: float) -> None:
-        client, subject = self._directory_client, SignatureSubject.BANS
-        self._timer.set(now + client.periods.consensus)
-        if (seat := client.network.authority_index(self._secret.public)) is not None:
-            body, serial = self.own.encode(), int(self._host.unix_time(now))
-            digest = hashlib.sha256(body).digest()
-            signature = self._secret.sign(statement_to_sign(subject, client.network, serial, digest))
+    def _repeat(self, now: float) -> None:
+        self._timer.set(now + self._directory_client.periods.probe)
+        self._askers.clear()
+        self._send_held(None, now)
+        self._note_if_caught_up(now)
+        if self._on_caught_up:
+            self._send(b"", now)
+
+    def _send_held(self, asker: AuthorityKey | None, now: float) -> None:
+        """The `asker` is told even that nothing of its own is held."""
+        for member in self._directory_client.network.authorities:
+            if (signed := self._held_of(member.key)[0]).version or member.key == asker:
+                self._send(signed.encode(), now)
+
+    def _send(self, body: bytes, now: float) -> None:
+        network, subject = self._directory_client.network, SignatureSubject.BANS
+        if (seat := network.authority_index(self._secret.public)) is not None:
+            serial, digest = int(self._host.unix_time(now)), hashlib.sha256(body).digest()
+            signature = self._secret.sign(statement_to_sign(subject, network, serial, digest))
             self._gossip.broadcast(SignedMessage(subject, serial, seat, digest, signature, body), now)
 
-    def _on_bans(self, message: SignedMessage, now: float) -> None:
-        client = self._directory_client
-        author, bans = client.network.authorities[message.author].key, BanList.decode(message.body)
-        # A serial that is no longer timely, as after our clock was corrected, holds nothing back.
-        latest = self._serials.get(author, 0)
-        if message.serial >= latest or not self._gossip.is_timely(latest, now):
-            self._serials[author] = message.serial
-            self._store(author, bans)
+    def _on_message(self, message: SignedMessage, now: float) -> None:
+        members = [one.key for one in self._directory_client.network.authorities]
+        sender = members[message.author]
+        if not message.body:
+            if sender not in self._askers:
+                self._askers.add(sender)
+                self._timer.set_no_later_than(now + self._directory_client.periods.probe)
+                self._send_held(sender, now)
+            return
+        signed = SignedBans.decode(message.body)
+        for author in (one for one in members if one.signing == signed.author):
+            self._keep_if_newer(author, signed)
+            if author == self._secret.public:
+                self._answered.add(sender)
+                self._note_if_caught_up(now)
 
-
-def _saved_key(author: AuthorityKey) -> str:
-    return SAVED_BANS_KEY_PREFIX + author.signing.hex()
+    def _note_if_caught_up(self, now: float) -> None:
+        if self._on_caught_up and self.is_caught_up:
+            done, self._on_caught_up = self._on_caught_up, None
+            done(now)
