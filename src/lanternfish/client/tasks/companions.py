@@ -12,6 +12,7 @@ from lanternfish.library.gate import Gate
 from lanternfish.library.rows import document_digest
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 
 DESCRIPTIONS_JOB_QUEUE = "descriptions"
@@ -105,6 +106,7 @@ async def mirror_descriptions(
                 source,
                 host.now,
                 public=public,
+                listing=Listing(is_edition=True, is_mirrored=True),
                 may_serve=lambda: may_serve() and is_allowed(),
             )
             seeding.is_reported = False

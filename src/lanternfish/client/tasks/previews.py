@@ -19,6 +19,7 @@ from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.host import Semaphore, TaskGroup
 from lanternfish.manifest import ManifestFile, ShareUri
 from lanternfish.node.user import UserNode
+from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.store import (
     Disk,
     DownloadDestination,
@@ -124,7 +125,12 @@ class PreviewMirror:
     async def _fetch_and_seed(self, previews: Previews, may_serve: Callable[[], bool]) -> None:
         folder = self._folder_of(uri := ShareUri.parse(previews.companion))
         claim = partial(DownloadDestination, uri, folder, disk=self._disk, repair=True)
-        terms = {"public": self._mirror.public, "background": True, "may_serve": may_serve}
+        terms = {
+            "public": self._mirror.public,
+            "background": True,
+            "listing": MIRRORED,
+            "may_serve": may_serve,
+        }
         with contextlib.ExitStack() as held:
             with await self._slot.acquire():
                 fetching = held.enter_context(

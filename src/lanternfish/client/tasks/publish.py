@@ -297,7 +297,9 @@ class PublishTask(SeedingTask):
         if not source:
             yield
             return
-        seeding = self.client.user_node.start_seeding(source, self.host.now, public=self.request.public)
+        seeding = self.client.user_node.start_seeding(
+            source, self.host.now, public=self.request.public, listing=Listing(is_edition=True)
+        )
         seeding.is_reported = False
         with close_on_exit(self.host, seeding):
             yield
