@@ -70,7 +70,7 @@ class Previews(msgspec.Struct, frozen=True):
     bytes: NonNegativeCount
 
 
-class CatalogueEntry(msgspec.Struct, frozen=True):
+class CatalogueEntry(msgspec.Struct, frozen=True, gc=False):  # That saves 16 bytes of each.
     """One collection's entry in a catalogue: its name, link, size and descriptive metadata."""
 
     name: str

@@ -30,7 +30,7 @@ _SHORT_RANGE = re.compile(
 )
 
 
-class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
+class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A collection's Dublin Core metadata.
 
     An element that is None was not specified. An empty element was explicitly cleared.
