@@ -51,7 +51,7 @@ def test_an_excluded_file_stays_withdrawn_while_its_new_link_waits_for_room(owne
     assert served(owner) and "names.csv" not in served(owner)
 
 
-def test_a_restarted_share_waits_for_an_inode_for_its_lock(owner, voices, monkeypatch):
+def test_a_restarted_share_needs_no_inode_for_a_lock(owner, voices, monkeypatch):
     def lock_unless_new(path, lock=system.lock_file):
         if not path.exists():
             raise OSError(errno.ENOSPC, "No space left on device")
@@ -62,9 +62,8 @@ def test_a_restarted_share_waits_for_an_inode_for_its_lock(owner, voices, monkey
         patch.setattr(system, "lock_file", lock_unless_new)
         owner.start()
         owner.sim.run(100)
-        assert owner.call("summary", id=id)["waiting"]["stage"] == "disk"
-    owner.follow(id)
-    assert served(owner)
+        assert not owner.call("summary", id=id)["waiting"]
+        assert served(owner)
 
 
 def fill_up_before_an_edition(monkeypatch):
