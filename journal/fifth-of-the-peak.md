@@ -88,6 +88,8 @@ The simulator's figures are from trial builds.
 
 ## The run
 
+![Traffic, downloads, processor load and download times in the run on 120 machines](../docs/images/fifth-of-the-peak.png)
+
 There was one attempt, at 6a13b03, on 120 virtual machines of eight cores. We could not afford a second.
 
     lab population 0.2 > fifth.json

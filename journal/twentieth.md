@@ -51,7 +51,7 @@ A newcomer's weight as a free hop is at most its capacity, which an attacker alr
 
 ## The second run
 
-It had that change, and readers that [stay at a public seeder](waste.md) which is briefly full. It gave **1.74 / 2.12, and 3.54 at worst,** with relays 88% busy and 6.12 relayed
+It was a0d19d2b with that change. Its readers also [stay at a public seeder](waste.md) that is briefly full, so only the figures of single relays show this change alone. It gave **1.74 / 2.12, and 3.54 at worst,** with relays 88% busy and 6.12 relayed
 bytes, in 74 core-hours. These machines were slower: relays spent 378 processor seconds on a GB, against 313. Measured from outside, the median machine was 70% busy, and the busiest 80%.
 
 | side and Mbit/s | back at | from 120 s | 240 | 360 | 480 | 600 | 720 | 840 | 960 | 1,080 |
@@ -65,3 +65,27 @@ hold them back. Those on the `download` side stop near half, as if they were dra
 soon grows, while the true one does not.
 
 **The third question** is what [pooling](pooling.md), the larger chunk and the relays' smaller margin add, and above all whether weights lower the median.
+
+## The third run
+
+f0f81d4f gave **1.62 / 2.00, and 4.45 at worst,** in 72 core-hours. Relays were 90% busy from start to end, and sent 6.03 bytes for each verified one.
+Newcomers made up 4.3 idle points, and all others 6.3. The three changes ran only together.
+
+| seed 1 | p50 | p95 | worst | relays busy | relayed bytes | public share | relays' processor seconds for a GB |
+|---|---|---|---|---|---|---|---|
+| fc2e646a | 1.80 | 2.33 | 8.3 | 82% | 6.16 | 23% | 327 |
+| the first run | 1.79 | 2.17 | 2.65 | 87% | 6.07 | 24% | 313 |
+| the second | 1.74 | 2.12 | 3.54 | 88% | 6.12 | 23% | 378 |
+| the third | 1.62 | 2.00 | 4.45 | 90% | 6.03 | 24% | 372 |
+
+Each is one run, on other machines. What remains:
+
+- **The worst ratio is one download,** an early arrival whose ideal was 79 s. The next is below 2.3. It took 156 s in the first run and 353 s in the third.
+- **Public lines idle at the end.** Readers who have a public seeder are done by 1,025 s at p95, having taken over a third of their bytes from hidden ones. Those lines could give
+  about 31% of all bytes, which would save relays 3.5%. It would also delay the readers who now make the median.
+- **Large `download` relays fell from 93% busy to 80%** in seconds 300-600, while small ones rose from 79% to 88%. That is not traced.
+- **The lab's `lateness` rose from 0.008 to 0.077.** Slow readers now rest for 80 ms, and the lab emulates links inside each node's loop, so it may delay their datagrams.
+  That is not confirmed.
+- The largest client grew from 120 MiB to 139.
+
+We chose the rule for newcomers after looking at seed 1. **The last question** is therefore whether the figures hold on a seed that nobody has seen.
