@@ -184,3 +184,12 @@ protected the last connection to each hidden seeder from being replaced. Now:
 |---|---|---|---|
 | before, seeds 1 to 3 | 5.66, 5.61, 5.22 | 97, 97, 93 | 1.17, 1.24, 1.32 |
 | all four, seeds 1 to 4 | 4.73, 4.97, 4.81, 4.99 | 89, 86, 83, 86 | 1.42, 1.45, 1.37, 1.45 |
+
+These runs are simulated, and the four were not run one by one. **On many machines the public share did not rise:** it was 23.8% before and 23.1% after, in one run each, where the lines could give 31%. There, downloads that have a public
+seeder finish first, so those lines probably idle for want of readers. If so, such readers would have to leave the hidden seeders to others, and be slower themselves.
+
+## Leads
+
+- A short download's first piece costs 1.6-1.8% of all cells in parity, and its first connections overshoot by 0.8%, because it assumes that relays have room. Its circuits' classes of load already say otherwise.
+- Early acknowledgements and their copies, mostly at a download's end, are 2.5% of a short download's cells.
+- A small seeder announces itself to four relays every 30 s. We estimate that at 1% of the target's capacity.
