@@ -131,7 +131,8 @@ Some rules were added later, and now have switches too. These runs follow [the p
 | `refund` and `dearer` | the tests of trials, stalls and costly seeders | | one fails | A seeder that has rebooted often waits behind its old keys. |
 | `hurry` and `stragglers` | `small-day`, longest stall in seconds and bytes (1) | 8.6, 7.37 | 12.8, 7.38 | This run preceded the size rule. |
 
-`dearer`, which keeps resampling while a download grows towards a public seeder, showed no gain and has no test. It should go next, after some seeds of the budget's `full`.
+`dearer`, which kept resampling while a download grew towards a public seeder, showed no gain and had no test. It has since been **deleted.** On the budget's `full`, seeds 1 and 2 gave 4.82 and 5.06 relayed bytes with it, and
+4.76 and 5.13 without, at 1.44 and 1.45 Mbit/s against 1.44 and 1.42.
 `late`, `choked`, `crawling`, `overdue-parcels` and `plateau` have switches, but were not run.
 
 ## The first rules

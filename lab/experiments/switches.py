@@ -69,7 +69,6 @@ RULES: dict[str, Switch] = {
     ),
     "hurry": constant(SCHEDULER, "HURRY_S", math.inf),
     "overdue-parcels": constant(SCHEDULER, "PARCEL_OVERDUE_S", math.inf),
-    "dearer": edit(DIALLER, "Dialler._invite", "self._leaves_dearer_connections(peer)", "False"),
     "refund": constant(DIALLER, "ABSENT_NEWCOMER_REFUND", 0),
     "late": edit(DIALLER, "Dialler._late_invitations", "if not call.is_trial", "if False"),
     "inherit": edit(POOL, "ConnectionPool._signal", "_pass_on_rate(connection, now)", "pass"),

@@ -256,8 +256,7 @@ class Dialler:
         )
         peer.on_invited(now)
         self.progress.on_tried(peer, now)
-        if not self._leaves_dearer_connections(peer):
-            self._multipath.on_new_path(now)
+        self._multipath.on_new_path(now)
         self._introducers.can_wait = self._is_comfortable(now) or peer.invitations > 1
         rendezvous.invite(
             peer.descriptor,
@@ -282,13 +281,6 @@ class Dialler:
         sound = sum(each.state is ConnectionState.ACTIVE for each in self._connections)
         is_failing = any(each.state is ConnectionState.SUSPECT for each in self._connections)
         return self.progress.is_flowing(now) and 2 * sound >= self._multipath.size and not is_failing
-
-    def _leaves_dearer_connections(self, invited: PeerState) -> bool:
-        """Whether inviting a public peer replaces none of the hidden ones that burden full relays."""
-        multipath = self._multipath
-        is_growing = len(self._connections) + len(self.calls) <= multipath.size
-        has_hidden = any(not each.peer.descriptor.public for each in self._connections)
-        return invited.descriptor.public and is_growing and has_hidden and not multipath.relays_have_room
 
     def _withdraw_surplus_invitations(self, now: float) -> None:
         """While relays are refusing circuits, surplus invitations would compete with the necessary ones."""
