@@ -129,6 +129,21 @@ nearly full, with the results in the first table. Those allow seven trains, and 
 Amplification and one sender's influence were only read, beside the design's own tests. A train goes to the link that asked, and a link
 moves only to an address that has answered a challenge. A sender's stamps can lengthen the interval that is timed, but not shorten it.
 
+## Circuits that give way
+
+    python -m tests.attackers.side_channels.guard_search light --load busy --connections 480 --jobs 8
+
+A light circuit times a full relay's queue with a few cells. [Two designs were attacked](pooling.md#the-attacks), and the first failed. These are the chances against the one
+that ships, with other users at three quarters of the full weight. The attacker pays each candidate's toll once, and then keeps the circuit light.
+
+| probe | 25 cells | 50 | 100 | 200 | 400 |
+|---|---|---|---|---|---|
+| **bursts** | 0.50 | 0.66 | 0.75 | 0.88 | 0.95 |
+| light bursts | | 0.20 | 0.74 | 1 | 1 |
+
+**From 100 cells on that is a tie, with no margin.** The bursts here are 0.04 to 0.16 above [the bar](#the-bar), but those runs are not paired. Paired ones at both weights tied.
+Readers were not attacked in this way.
+
 ## Not tried
 
 - Classes and bursts together. A cheap first pass by classes may save an attacker some bursts.

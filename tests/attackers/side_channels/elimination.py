@@ -32,8 +32,10 @@ class Search:
     cycles: int
 
 
-def searches(runs: list[list[Candidate]], reading_cells: float, transfer_cells: float) -> list[Search]:
-    """Tries every way of searching. The costs are those of one reading, and of one cycle's transfer."""
+def searches(
+    runs: list[list[Candidate]], reading_cells: float, transfer_cells: float, toll_cells: float = 0
+) -> list[Search]:
+    """Tries every way of searching. It pays for each reading, cycle of the transfer and new candidate."""
     found = []
     for compares in False, True:  # On a quiet network, the readings with the transfer off are not needed.
         scores, capacities = _trials(runs, compares)
@@ -41,7 +43,7 @@ def searches(runs: list[list[Candidate]], reading_cells: float, transfer_cells: 
             weighted = scores * (capacities**power)[:, :, None]
             is_left = (capacities >= least) & (capacities < most)
             totals = np.random.default_rng(0).random(capacities.shape) * 1e-9  # Ties fall at random.
-            cells = compares * reading_cells * is_left.mean()
+            cells = (toll_cells + compares * reading_cells) * is_left.mean()
             for cycle in range(scores.shape[2]):
                 cells += (1 + compares) * reading_cells * is_left.mean() + transfer_cells / CANDIDATES
                 totals = np.where(is_left, totals + weighted[:, :, cycle], -np.inf)

@@ -2,6 +2,7 @@
 
 `bursts` times the attacker's own cells, which no design can prevent, and so sets the bar. `classes` reads the
 class of load in CREATED. `trains` has the attacker's relay ask for trains, and reads their timestamps.
+`light` times a few cells on a circuit that gives way.
 journal/attacks-on-load.md has the results.
 
     python -m tests.attackers.side_channels.guard_search classes --load busy --connections 400 --jobs 8
@@ -21,6 +22,7 @@ from lanternfish.directory import Relay, Side
 from lanternfish.host import no_op_callback
 from lanternfish.link import CELL_WIRE_BYTES, CellKind, Link
 from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit
+from lanternfish.onion.layers import MAX_DEFERENCE, MAX_LEAD_CELLS
 from lanternfish.relay import trains
 from lanternfish.relay.load import LOAD_EPOCH_S
 from tests.attackers.side_channels.elimination import Candidate, best_within, searches
@@ -38,6 +40,7 @@ class Probe:
     sizes: tuple[int, ...]
     on_s: float  # The transfer is on for this long, and then off for the next.
     off_s: float
+    toll_cells = 0  # What each candidate costs before its first reading.
 
     def __init__(self, peer: SwitchedPeer) -> None:
         self.peer, self.sim = peer, peer.net.sim
@@ -147,6 +150,38 @@ class Trains(Bursts):
         self._times[relay].append(self._sent_at[relay][-1] + (1 + microseconds) / 1e6)
 
 
+class LightBursts(Bursts):
+    """Sends just enough through each candidate to keep a circuit light, and times every second bunch."""
+
+    sizes, toll_cells, CELLS = (3, 5, 8, 13), MAX_LEAD_CELLS, 13
+    JITTER_S = 0.01
+
+    @staticmethod
+    def cells(size: int) -> float:
+        return 2 * LightBursts.CELLS + size
+
+    def run_phase(self) -> None:
+        for number, relay in enumerate(self.peer.candidates):
+            self._host.timer(partial(self._send, relay), self.sim.now + 0.5 + number * SLOT_S)
+        super().run_phase()
+
+    def readings(self, relay: Relay, size: int) -> list[float]:
+        """Returns the logarithm of how long each bunch waited."""
+        times, spacing_s = self._times[relay], CELL_WIRE_BYTES / relay.capacity
+        bunches = (times[bisect(times, sent_at) :][:size] for sent_at in self._sent_at[relay])
+        waits = (one[-1] - one[0] - (size - 1) * spacing_s if one else 0 for one in bunches)
+        return [math.log1p(max(0, wait_s) / self.JITTER_S) for wait_s in waits]
+
+    def _connect(self) -> None:
+        super()._connect()
+        for circuit in self._circuits.values():
+            circuit.defer(MAX_DEFERENCE)
+            for number in range(2 * self.toll_cells):  # A fifth of these leak away while they are sent.
+                send = partial(circuit.send, END_TO_END_DATA_COMMAND, b"")
+                self._host.timer(send, self.sim.now + number / 40)
+        self.sim.run(2 * self.toll_cells / 40)
+
+
 class Classes(Probe):
     """Opens a circuit to each candidate in each of the epochs around the end of a phase."""
 
@@ -183,7 +218,12 @@ class Classes(Probe):
         polls.append(self._prober.time([relay], no_op_callback, now))
 
 
-PROBES: dict[str, type[Probe]] = {"bursts": Bursts, "classes": Classes, "trains": Trains}
+PROBES: dict[str, type[Probe]] = {
+    "bursts": Bursts,
+    "classes": Classes,
+    "trains": Trains,
+    "light": LightBursts,
+}
 
 
 @dataclass(frozen=True)
@@ -237,7 +277,9 @@ def main(probe, reader, load, rate, connections, cycles, seeds, jobs) -> None:
     found = [
         search
         for size in kind.sizes
-        for search in searches([run[size] for run in runs], kind.cells(size), rate * kind.on_s)
+        for search in searches(
+            [run[size] for run in runs], kind.cells(size), rate * kind.on_s, kind.toll_cells
+        )
     ]
     for cells in BUDGETS:
         if best := best_within(found, cells):

@@ -21,6 +21,7 @@ MEAN_STAY_S = 60.0  # A user, or a circuit from another relay, is away for as lo
 # What a circuit's other hops allow it is log-normal, and is drawn again after this long on average.
 MEDIAN_CELLS_PER_S, RATE_SPREAD, MEAN_STEADY_S = 35.0, 0.7, 10.0
 ACKS_PER_CELL = 0.1
+MEAN_WEIGHT = 0.75  # Downloads give way on their dearer paths.
 MAX_WAITING_CELLS = 6
 TICK_S, REDRAW_S = 0.005, 0.25
 
@@ -60,7 +61,7 @@ class OtherUsers:
     def _visitor(self, user: object, circuits: int) -> _Visitor:
         def queue() -> FlowQueue:
             made = FlowQueue(self._uplink, self._link, 1)
-            made.user = user
+            made.user, made.weight = user, MEAN_WEIGHT
             return made
 
         return _Visitor([(queue(), queue()) for _ in range(circuits)], self._random)
