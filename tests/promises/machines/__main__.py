@@ -35,6 +35,7 @@ from random import Random
 from tests.promises import planted
 from tests.promises.machines.bans import Bans
 from tests.promises.machines.faults import Faults
+from tests.promises.machines.lenders import Lenders
 from tests.promises.machines.ordeals import SCENES, Ordeals
 from tests.promises.machines.people import People
 from tests.promises.machines.record import FINISH_WITHIN_S
@@ -47,7 +48,7 @@ from tests.promises.machines.takeovers import Takeovers
 from tests.promises.machines.visitors import Visitors
 from yardstick.wan import Wan
 
-VILLAGES = {"rush": Rush, "takedowns": Takedowns, "bans": Bans, "takeovers": Takeovers}
+VILLAGES = {"rush": Rush, "takedowns": Takedowns, "bans": Bans, "takeovers": Takeovers, "lenders": Lenders}
 
 
 class Storm(Rivals, Ordeals, People, Visitors, Faults):

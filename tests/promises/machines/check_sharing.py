@@ -58,7 +58,7 @@ def probes(r):
 
 
 @check(
-    "P30 P41 P48 P51 P108 P134",
+    "P30 P41 P48 P51 P108 P134 P139",
     lambda r: next(probes(r))[0]["events"].append({"event": {"event": "manifest"}}),
 )
 def withdrawn_is_not_served(r):
@@ -112,7 +112,7 @@ def catalogue_never_goes_back(r):
 
 
 def forge_stale_subscription(r):
-    last(editions_seen(r), lambda e: r.runs[e["run"]]["argv"][1] == "subscribe")["event"]["edition"] = 1
+    last(editions_seen(r), lambda e: "subscribe" in r.runs[e["run"]]["argv"])["event"]["edition"] = 1
 
 
 @check("P12 P46", forge_stale_subscription)
@@ -121,7 +121,7 @@ def catalogue_is_newest(r):
     for e in editions_seen(r):
         run = r.runs[e["run"]]
         published = [p for p in r.published() if p["t"] < run["t"]]
-        if published and run["argv"][1] == "subscribe" and run["exit"] and run["exit"]["status"] == 0:
+        if published and "subscribe" in run["argv"] and run["exit"] and run["exit"]["status"] == 0:
             newer = [p["t"] for p in published if is_older(r, e, p)]
             yield newer and f"{at(e)}: subscribe brought an edition that was superseded at {newer[0]:.1f} s"
     for earlier, e in itertools.pairwise(r.published()):

@@ -13,6 +13,7 @@ from tests.promises.machines import (  # noqa: F401
     check_bans,
     check_commands,
     check_files,
+    check_mirrors,
     check_network,
     check_paths,
     check_sharing,

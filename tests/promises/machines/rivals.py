@@ -31,6 +31,9 @@ class Rivals(Town):
         link = self.links[label]
         self.stage.note("want", node=node.name, folder=folder, link=link, only=None)
         about = {"folder": folder, "link": link, "may_fail": True, "looked_at_later": True}
+        # A stopped command holds up the others of its home, so only those of two homes overtake each other.
+        if node.name == "rival1" and node.runs:
+            flags += "--home", node.disk / "second home"
         return node.start("get", link, "--to", folder.parent, *flags, stop_at=stop_at, **about)
 
     def release_together(self, runs):

@@ -197,7 +197,7 @@ def call(path, request, timeout):
 class Node:
     """A machine: a network namespace, a disk of its own, and a home on that disk."""
 
-    def __init__(self, stage, name, role, up_mbit, **about):
+    def __init__(self, stage, name, role, up_mbit, disk_bytes=DISK_BYTES, **about):
         self.stage, self.name, self.role = stage, name, role
         self.host = stage.wan.host(name, up_mbit=up_mbit, down_mbit=100)
         self.host.narrow(1280)
@@ -205,7 +205,7 @@ class Node:
         self.disk.mkdir()
         self._image = stage.root / f"{name}.ext4"
         with open(self._image, "wb") as image:
-            image.truncate(DISK_BYTES)
+            image.truncate(disk_bytes)
         sh("mkfs.ext4", "-q", "-m0", "-E", "lazy_itable_init=1,lazy_journal_init=1", self._image)
         self._mount()
         # Held whenever the storm itself uses the disk. That keeps looks in order, and a power cut away from

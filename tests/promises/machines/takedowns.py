@@ -6,9 +6,12 @@ ones return. The publisher may meanwhile lose power, or come back with a home fr
 """
 
 import functools
+import io
 import itertools
 import sys
 from pathlib import Path
+
+from PIL import Image
 
 from tests.promises.machines.faults import FAULTS
 from tests.promises.machines.record import FINISH_WITHIN_S
@@ -17,6 +20,7 @@ from tests.promises.machines.town import MB
 from tests.promises.machines.village import CRASHES, Village
 
 ROUTES = "--exclude", "--without", "--end-edition", "exclude"  # The last is the API's, as in the page.
+DOUBTFUL = "doubtful.png"
 ABSENCES = *CRASHES, "old home", "empty home"
 ABSENT_S, PROBED_AFTER_RETURN_S = (40, 55), 25
 OUTAGE_IS_NOTICED_S = 20  # Until then, a gateway that has lost its line still serves visitors beside it.
@@ -33,6 +37,11 @@ except web.HTTPError as refusal:
 """
 
 
+def picture(random):
+    Image.frombytes("L", (300, 300), random.randbytes(300 * 300)).save(file := io.BytesIO(), "PNG")
+    return file.getvalue()
+
+
 class Takedowns(Village):
     checks = "withdrawn_is_not_served", "takedowns_end_running_downloads", "gateway_obeys_takedowns"
     checks += "announced_takedowns_are_found", "takedowns_are_followed"
@@ -40,7 +49,8 @@ class Takedowns(Village):
 
     def settle(self):
         stage = self.stage
-        self.publisher = Node(stage, "publisher", "publisher", 20, seeds=True)
+        # Previews are made only on a roomy disk.
+        self.publisher = Node(stage, "publisher", "publisher", 20, disk_bytes=4000 * MB, seeds=True)
         for n in range(4):
             Node(stage, f"mirror{n}", "mirror", 20, seeds=True, downloads=True)
         self.fan = Node(stage, "fan", "fan", 10, seeds=True, downloads=True)
@@ -48,7 +58,7 @@ class Takedowns(Village):
             Node(stage, f"reader{n}", "reader", 10, downloads=True)
         self.gateway, self.straggler, self.newcomer, *self.probers = (
             Node(stage, name, "visitor", 10, downloads=True)
-            for name in ("gateway", "straggler", "newcomer", "prober0", "prober1", "prober2")
+            for name in ("gateway", "straggler", "newcomer", "prober0", "prober1", "prober2", "prober3")
         )
 
     def prepare(self):
@@ -73,12 +83,12 @@ class Takedowns(Village):
     def read_slowly(self, node, random):
         self.download(["almanac"], node, random, "--download-limit", "3Mbit")
 
-    def list_in_edition(self, folder):
+    def list_in_edition(self, folder, *flags):
         """Publishes the folder beside the one that is always listed, and returns its link."""
         node, paths = self.publisher, dict.fromkeys([self.almanac, folder])
         names = [word for path in self.public_files(folder) for word in ("--add", path)]
         self.note_original(folder)
-        argv = "catalogue", "publish", *paths, "--title", "Storm Street Archive", "--yes", *names
+        argv = "catalogue", "publish", *paths, "--title", "Storm Street Archive", "--yes", *names, *flags
         published = self.insist(node, *argv, to_daemon=True, answers=True).said("published")[-1]
         self.catalogue, self.edition = published["link"], published["edition"]
         listed = self.request(node, "show", id=self.catalogue)["collections"]
@@ -89,9 +99,10 @@ class Takedowns(Village):
     def play_round(self, publisher, random):
         stage, route = self.stage, next(self.routes)
         folder = self.almanac.with_name(f"case-{next(stage.numbers)}")
-        self.write(folder, {"doubtful.txt": 800, "tape.wav": 4 * MB}, random)
-        link = self.list_in_edition(folder)
+        self.write(folder, {DOUBTFUL: picture(random), "tape.wav": 4 * MB}, random)
+        link = self.list_in_edition(folder, "--set", folder / DOUBTFUL, "title", "A doubtful picture")
         self.spread(link, folder.name)
+        previews = self.fetch_previews(link)
         if route == "--end-edition":  # An edition that only adds leaves the earlier link allowed.
             self.write(folder, {"more.txt": 800}, random)
             self.spread(self.list_in_edition(folder), None)
@@ -115,8 +126,16 @@ class Takedowns(Village):
             stage.sleep(max(0, noticed_at - stage.now()))
             stage.note("withdrawn", node=publisher.name, link=link, by=route, straggler=slow.number)
             self.withdrawn.append((link, folder.name))
+            asked = [
+                self.withdrawn[-1],
+                self.withdrawn[-1],
+                random.choice(self.withdrawn[-3:-1] or self.withdrawn),
+            ]
+            if route != "--end-edition":  # The later edition still has the picture.
+                stage.note("withdrawn", node=publisher.name, link=previews, by=route)
+                asked.append((previews, "previews"))
             relapse = self.inflict(random.choice(["power cut", "old home", "old home"]), publisher, 5, random)
-            self.probe([*away.values(), relapse], random)
+            self.probe(asked, [*away.values(), relapse])
             slow.interrupt()
 
     def spread(self, link, name):
@@ -138,6 +157,14 @@ class Takedowns(Village):
         jobs = [functools.partial(mirror, node) for node in self.cast("mirror")]
         self.within(self.seconds + FINISH_WITHIN_S + 5, *jobs, *[seed, view] * bool(name))
 
+    def fetch_previews(self, link):
+        """Returns the link of a collection's previews, once a reader has got them by it."""
+        listed = self.insist(self.fan, "catalogue", "browse", to_daemon=True).said("collection")
+        [previews] = [one["previews"]["companion"] for one in listed if one["link"] == link]
+        room = self.newcomer.disk / f"room{next(self.stage.numbers)}"
+        self.insist(self.newcomer, "get", previews, "--to", room, looked_at_later=True)
+        return previews
+
     def visit(self, link):
         url = f"http://127.0.0.1:7480/content/{link}/0"
         return int(self.gateway.host.run([sys.executable, "-c", VISIT, url]).stdout or 0)
@@ -145,11 +172,11 @@ class Takedowns(Village):
     def take_down(self, route, folder, link, random):
         node = self.publisher
         if route == "--exclude":  # The rest of the collection is listed again, under a new link.
-            self.note_original(folder, without=["doubtful.txt"])
+            self.note_original(folder, without=[DOUBTFUL])
         if route == "exclude":
-            self.request(node, "exclude", path=folder, exclude=["doubtful.txt"])
+            self.request(node, "exclude", path=folder, exclude=[DOUBTFUL])
         else:
-            what = {"--exclude": folder / "doubtful.txt", "--without": folder, "--end-edition": link}[route]
+            what = {"--exclude": folder / DOUBTFUL, "--without": folder, "--end-edition": link}[route]
             self.insist(node, "catalogue", "publish", "--keep", route, what, to_daemon=True, may_fail=True)
         if random.random() < 0.5:
             self.fault("power cut", node, 1, random)
@@ -186,8 +213,8 @@ class Takedowns(Village):
             self.stage.thread(follow, node)
         self.stage.until(lambda: all(n in followed or (n in away and away[n].is_alive()) for n in holders))
 
-    def probe(self, faults, random):
-        """Asks for the last two links that were taken down, until well after those faults have ended."""
+    def probe(self, asked, faults):
+        """Asks for links that were taken down, until well after those faults have ended."""
         ends_at = []
 
         def is_over():
@@ -208,13 +235,10 @@ class Takedowns(Village):
                 self.stage.note("revisited", node="gateway", began=began, link=link, status=self.visit(link))
                 self.stage.sleep(0.5)
 
-        asked = [
-            self.withdrawn[-1],
-            self.withdrawn[-1],
-            random.choice(self.withdrawn[-3:-1] or self.withdrawn),
-        ]
         jobs = [
             functools.partial(ask, node, *about, patience_s)
-            for node, about, patience_s in zip(self.probers, asked, (FINISH_WITHIN_S, 15, 30), strict=True)
+            for node, about, patience_s in zip(
+                self.probers, asked, (FINISH_WITHIN_S, 15, 30, 20), strict=False
+            )
         ]
         self.within(FINISH_WITHIN_S, *jobs, functools.partial(visit, asked[0][0]))
