@@ -8,7 +8,7 @@ one, and took three times as much from others. And on a twentieth of the target,
 number of connections, which is two, and so nobody could go first.
 
 **The decision:** a connection may give way at its relays, down to a quarter of the weight. A download does that on its dearer paths, and on all of them while the size rule
-gives it less than two connections' worth. That rule also rises slowly with age. The gain is 2-5% of the time. Weights that could also *rise* gained about twice as much, and failed the attack test.
+gives it less than two connections' worth. That rule also rises slowly with age. The model gains 2-5% of the time, and real processes have shown two points of capacity. Weights that could also *rise* gained about twice as much, and failed the attack test.
 
 ## The bound
 
@@ -105,9 +105,24 @@ Somebody else attacked both designs, with [timed bursts](attacks-on-load.md) aga
 We had foreseen the light bursts, and thought that a toll of 64 cells for each circuit would do. But circuits can be kept, so the toll must be paid for each reading. We had not foreseen the other:
 **whatever honest users give up, an attacker who does not gains.** Other users' traffic is what hides a guard, so their mean weight must stay near the most that an attacker can have. In the model it is 0.8-0.85.
 A seeder also copied its reader's note at once, so one cell could mark a circuit for a hostile hop of the lane. It now follows by one step a second, which is no better a signal than switching the transfer.
-Attacks on a reader were not repeated. Its weights never exceed those that it had before.
+Light bursts were later simulated against the relay as built, with all others at 0.75. They gave 0.20, 0.74 and 1 at 50, 100 and 200 cells, where plain bursts gave 0.66, 0.75 and 0.88. **That is a tie with no margin,**
+which a higher toll should widen. Attacks on a reader were not repeated. Its weights never exceed those that it had before.
 
-RESULTS
+## With real processes
+
+The judge ran the change in turn with its parent, on 11 cores each. The workload was a third of `peak`: 16 relays, no faults, and 40 downloads of 50 MB that start within 45 s. No run had a violation.
+
+| before, and then with it | seed 7313 | 7314 | 7315 |
+|---|---|---|---|
+| relays busy | 92.4%, 95.3% | 92.8%, 94.2% | 91.7%, 94.6% |
+| time ÷ ideal, p50 | 1.63, 1.51 | 1.52, **1.71** | 1.54, 1.57 |
+| p95 | 1.95, 1.93 | 1.99, 1.97 | 1.98, 1.97 |
+| relayed bytes for each verified one | 6.01, 6.06 | 6.07, 6.04 | 6.12, 6.14 |
+
+**Relays were 2.4 points busier, and p95 was 1% lower. The median did not gain,** where the model had it 4% lower. Relays spent 3-5% more processor time on each gigabyte. `wide`, `evening`, `duel-busy` and the whole `peak` were not judged with it.
+One pair each, on a busy machine and with deference and age switched off and on, gave 1.09 and 1.11 for `single-hidden`, 1.03 and 1.03 for `single-public`, and 1.21 and 1.18 for `worst-links`.
+
+[The twentieth](twentieth.md) went from 1.74 / 2.12 and 88% busy to 1.62 / 2.00 and 90%, and its worst ratio from 3.5 to 4.5. That run also had the cheaper cells and other changes, so it does not say how much is due to this one.
 
 ## The ledger
 
