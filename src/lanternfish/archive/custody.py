@@ -34,7 +34,7 @@ MAX_REPORT_LIFETIME_S = REPORT_LIFETIME_INTERVALS * SECONDS_PER_STRANGER * MAX_S
 
 def desk_of(uri: CatalogueUri) -> InMemoryEditionSource:
     """Returns a tiny collection that only the publisher seeds, so that mirrors need not search for it."""
-    return InMemoryEditionSource(b"lanternfish desk" + uri.key)
+    return InMemoryEditionSource(b"lanternfish desk" + uri.key, "desk")
 
 
 def name_of_mirror(key: bytes) -> str:

@@ -10,10 +10,8 @@ from lanternfish.store import StoreError
 class InMemoryEditionSource(PartsSource):
     """Serves a catalogue edition to downloaders from memory, so that disk damage cannot take it offline."""
 
-    def __init__(self, document: bytes) -> None:
-        super().__init__(
-            CATALOGUE_FILE_NAME, {CATALOGUE_FILE_NAME: Part.in_memory(document)}, is_folder=False
-        )
+    def __init__(self, document: bytes, name: str = CATALOGUE_FILE_NAME) -> None:
+        super().__init__(name, {name: Part.in_memory(document)}, is_folder=False)
 
 
 def sign_edition(
