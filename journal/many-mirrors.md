@@ -21,5 +21,9 @@ as soon as a reader raises the alarm. Turns, as a finished download takes them, 
 **A hot pointer.** Above about 270 watchers the topic is hot, and they used to move to 28 further replicas. Announcers follow only while the first four stay hot,
 so a watcher could sit at a further replica that had only the old edition. Watchers now visit the usual replicas briefly, each about every 17 s.
 
+**What was measured is little.** In the simulator, twelve mirrors made no bids, and all obeyed a takedown 3 s after `publish`. The test has ten mirrors for seven slots in a hot topic:
+they make no bids, and obey within 60 s. Runs of 100 and 300 in the simulator, and of 100 real processes on four shared cores, were starved of processor time, and ended without
+a result. Each simulated mirror costs about 15 ms for each second, so a thousand need an hour. The real ones never all said `mirrored`, and whether that was only the machine is not known.
+
 **Not done.** A mirror renews each topic every 30 s however many others do, so a thousand send each ring relay 33 announcements a second for each
 common topic. Backing off on a relay's word would let a stranger hide a lone mirror.
