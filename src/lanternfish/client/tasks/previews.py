@@ -63,11 +63,11 @@ async def make_previews(task: Task, collections: Mapping[str, SharedPath]) -> st
                     raise OSError(None, "too little room")
                 await job(partial(make, collections[path], file))
             except OSError as error:
-                obstacle, left = f"the home's disk failed ({error.strerror})", left + 1
+                obstacle, left = f"the home's disk cannot take them ({error.strerror})", left + 1
     with contextlib.suppress(OSError):
         await job(partial(cache.keep_only, [file for files in pictures.values() for file in files]))
     return (
-        f"{left:,} pictures have no preview yet, since {obstacle}. Publish again to make more."
+        f"Some pictures ({left:,}) have no preview yet, since {obstacle}. Publish again to make more."
         if left
         else None
     )

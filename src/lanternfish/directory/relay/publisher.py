@@ -303,7 +303,11 @@ class RelayPublisher:
         return now - contact.probed_at < FORGOTTEN_AFTER_PROBE_INTERVALS * self._interval()
 
     def _is_silent(self, contact: AuthorityContact, now: float) -> bool:
-        return max(contact.probed_at, contact.ruled_at) < self._silence_began_before(now)
+        since = self._silence_began_before(now)
+        if contact.ruling and not self._listing():
+            # A refused relay hears only the answers to its rare knocks, and one of those may be lost.
+            since -= MAX_KNOCK_BACKOFF_PROBE_INTERVALS * self._interval()
+        return max(contact.probed_at, contact.ruled_at) < since
 
     def _silence_began_before(self, now: float) -> float:
         return now - SILENT_AFTER_PROBE_INTERVALS * self._interval()
