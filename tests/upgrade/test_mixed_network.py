@@ -76,11 +76,16 @@ def test_downloads_go_on_while_the_network_upgrades_and_an_authority_fails(seed)
     for relay in world.relays[::3]:
         upgrade_relay(relay, ProtocolVersionRange(4, 5))
     world.sim.run(15)
-    listed = listing(world.relays[0], readers[0].machine)
-    assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((4, 5), b"new", 0)
+    # A reader that builds no circuits may be two lists behind its guard, and so need not know yet.
+    informed = [one.machine for one in readers if CLAIM in listing(world.relays[0], one.machine).extensions]
+    assert len(informed) >= 2
+    for machine in *world.authorities, *world.relays, *informed:
+        listed = listing(world.relays[0], machine)
+        assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((4, 5), b"new", 0)
 
     upgrade_authority(second)
     world.sim.run(15)
+    assert all(listing(world.relays[0], reader.machine).extensions[CLAIM] == b"new" for reader in readers)
     first.kill()  # so no list is signed without the authority that understands none of this
     world.sim.run(6)
     serial = directory_client(old).consensus.serial
