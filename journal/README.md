@@ -34,6 +34,7 @@ If you read only a few entries, read these five:
 | [Compiled modules](compiled-modules.md) | How are they built, and what did they give the ends? |
 | [One fast download](one-fast-download.md) | Where do its seconds go, and what limits each part? |
 | [Fast lines](fast-lines.md) | What makes a cell cheaper for a fast seeder and a fast downloader, and what is left? |
+| [Processor time](processor-time.md) | What still separates the nodes' costs from their rooflines? |
 | [Long turns](long-turns.md) | How can slow users wake less often, without slowing anybody? |
 | [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |
 | [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |
