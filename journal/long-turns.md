@@ -41,6 +41,10 @@ Old and new readers shared one judged network (10 relays, 24 readers, seed 7353,
 | readers that do not seed | 240 | **130** | 6.4 | 6.7 |
 | readers that seed what they have | 313 | 275 | 6.6 | 7.0 |
 
+**The lab's emulated links broke this at first.** They hold a datagram inside the receiving process, so the kernel's stamp says nothing of its arrival. Readers there rested for 80 ms all the same, and reported that noise
+to their seeders. That is probably why the lab's lateness rose from 0.008 to 0.077 in [a twentieth of the network](twentieth.md), and it may be why large download relays fell from 93% to 80% busy in that run. Neither was tested.
+Those links now say that they have no stamps, so the lab's readers rest for 20 ms, and only the judge shows the gain.
+
 ## What is left
 
 Of a slow downloader's time in the second row, 47% went on arriving cells (with the lab's emulation), 15% on waking, 17% on sending,

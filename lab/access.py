@@ -150,6 +150,7 @@ class _Behind:
         self._incoming = DelayLine(node.host, self._deliver)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        self.host.stamps_arrivals = False  # The kernel's stamp precedes the emulated route.
         if datagram.endswith(STAMP_MARKER):
             arrival, _ = STAMP.unpack(datagram[-STAMP.size :])
             self.in_transit.hold((datagram[: -STAMP.size], source), arrival - self.host.unix_offset)
