@@ -151,6 +151,30 @@ What is left is the uplink's own estimate, which takes 3 to 10 s to climb.
 New draws showed two old gaps, both now closed. A neighbour that ignores grants makes a queue that comes and goes, which took ten seconds or more to count as overrun on two seeds of six. Cells beyond a grant now count
 as evidence too, and six seeds of six add under 8 ms. And two lying relays of three could deepen an uplink's cut once the median took over, on 3 of 120 runs. The median now has no say while the queue falls: 0 of 150.
 
+## Ten runs of each crowd
+
+**Neither scene of `symmetric.py` kept its 50 ms in ten runs of ten,** so the README keeps its exception. These are the milliseconds added at the 99th percentile.
+
+| machine | scene | runs |
+|---|---|---|
+| idle, four networks at once on 8 cores each, seeds 7355 to 7364 | `at-once` | 45, 44, 34, 40, 35, 39, 37, 39, 36, **52** |
+| the same | `arriving` | **184, 51, 58, 52,** 44, **142, 191,** 49, 50, **97** |
+| idle, two networks on 16 cores each, seeds 7355 to 7357 | `arriving`, at a0d19d2b | 37, 37, 35 |
+| beside it | `arriving`, with the changes above | 35, 13, 38 |
+
+We first feared a regression, but the last two rows show none. `arriving` follows the time for which the relays wait for a core. We ran it sixteen times on a shared machine, on 10 or 20 cores:
+
+| each relay's wait for a core in the whole run, s | ms added |
+|---|---|
+| under 1 | 30, 32, 33, 37 |
+| 1.2 to 1.9 | 56, 75, 89, 98, 115 |
+| 2 to 10 | 96, 192, 212, 217, 363 |
+| 12, without [short slices](catching-up.md#short-slices-and-a-smaller-margin), beside the run that added 75 | 432 |
+| 14, at 12384000, beside the run that added 212 | 401 |
+
+So the scene needs 16 idle cores, not eight, and the ten runs should be repeated on those. `at-once` fills the uplinks, so the smaller margin may have cost it a few milliseconds: earlier runs on other seeds gave 24 to 48. That was not paired.
+The judge's `crowd` added 28 ms, at 36.9 Mbit/s, on seed 7365.
+
 ## A trap for large simulations
 
 The attackers' rig starts 3,000 listed relays at once, and their trains came to 4.6 million datagrams, so its tests timed out. It now gives its relays the capacity that they would have measured.
