@@ -188,6 +188,16 @@ protected the last connection to each hidden seeder from being replaced. Now:
 These runs are simulated, and the four were not run one by one. **On many machines the public share did not rise:** it was 23.8% before and 23.1% after, in one run each, where the lines could give 31%. There, downloads that have a public
 seeder finish first, so those lines probably idle for want of readers. If so, such readers would have to leave the hidden seeders to others, and be slower themselves.
 
+## Under the judge
+
+This entry's changes to chunks, pings and the endgame ran together with [those for the first arrivals](turns-at-the-guards.md#the-first-arrivals) on `overload`, on ten cores of an idle machine, with no violation. There is one pair, and one further run.
+
+| | p50 / p95 / worst | relays busy | relayed bytes |
+|---|---|---|---|
+| 12384000, seed 7330 | 1.42 / 2.43 / 2.50 | 87% | 7.55 |
+| with them, seed 7330 | 1.32 / 2.33 / 2.38 | 89% | **7.36** |
+| seed 7331 | 1.28 / 2.32 / 2.39 | 87% | **7.27** |
+
 ## Leads
 
 - A short download's first piece costs 1.6-1.8% of all cells in parity, and its first connections overshoot by 0.8%, because it assumes that relays have room. Its circuits' classes of load already say otherwise.
