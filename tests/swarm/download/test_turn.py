@@ -128,6 +128,16 @@ def test_fixed_circuits_and_small_downloads_never_wait(hostile, guards, options)
     )
 
 
+def test_the_wait_is_reported_again_after_a_late_piece(guards):
+    world = network()
+    reader = world.downloader(BOOK)
+    world.sim.run_until(lambda: turns_awaited(reader), 30)
+    reader.download._progress(0)
+    world.sim.run(0.1)
+    assert turns_awaited(reader)[-1]["at"] >= reader.machine.reported("progress")[-1]["at"]
+    assert len(turns_awaited(reader)) == 2
+
+
 def test_a_player_never_waits(guards):
     world = network()
     reader = world.downloader(BOOK)

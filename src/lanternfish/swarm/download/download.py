@@ -378,6 +378,8 @@ class Download:
     def _progress(self, gained: int) -> None:
         self.verified_bytes += gained
         self._report("progress", verified_bytes=self.verified_bytes, total_bytes=self.total_bytes)
+        if self._waiting and self._waiting.stage == "turn":  # A piece that was on its way ends no wait.
+            self._report("waiting", **asdict(self._waiting))
 
     def _check_progress(self, now: float) -> None:
         """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
