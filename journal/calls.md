@@ -32,15 +32,16 @@ The mirror also used to stop serving first, and then search for two minutes for 
 
 ## Results
 
-Real processes, on a machine that other work kept at three to six times its cores, so that relays stood still for 30% of the first run.
-The ideal never counts a mirror. The runs without mirrors are of the commit before, and are bound by the publisher's uplink.
+Real processes, on a machine that other work kept at three to six times its cores, so that relays stood still for 30% of the first run and 47% of the second.
+The ideal never counts a mirror. The runs without mirrors are of the commit before, with larger old collections that nobody fetches, and are bound by the publisher's uplink.
 
 | seed | p95 without mirrors | with sixteen | ratio |
 |---|---|---|---|
 | 7370 | 1,389 s | 263 s | 0.19 |
+| 7371 | 1,369 s | 333 s | 0.24 |
 
 In the first run all sixteen mirrors answered, and gave up 64 copies. But they began only after 63 to 87 s, having deleted four copies one after another.
-They now delete up to four at once. A testing network's period is 15 s, so the ordinary policy also reacts within these runs. The simulator's test has a real period.
+In the second they deleted up to four at once, and began after 40 to 50 s. A testing network's period is 15 s, so the ordinary policy also reacts within these runs. The simulator's test has a real period.
 
 ## The desk
 
