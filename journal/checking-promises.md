@@ -467,3 +467,56 @@ where it had damaged files, and a daemon that exited on a disk which gave only e
 
 **Testers kept finding bugs.** Six of them, working for 16 to 60 minutes each, found 49. The last, who tried only the last fixes, found seven in 23 minutes. Most were in
 following collections that move, where each fix has bred others.
+
+## The runs on 0.4.0
+
+The storm over whole machines never filled a guard's line, took nothing down from a mirror, and banned no relay. Adding that to its thirteen minutes would have changed
+every seed's plan, and a line needs thin relays. So each subject got a small storm of its own, a *village*, with the same machines, faults and checks.
+
+All these runs shared their cores with other work, at loads of 40 to 330 on 32 cores. "Merged" is f0f81d4f with the first fixes after it.
+
+| source | storm | seed | faults | result |
+|---|---|---|---|---|
+| 12384000 | whole | 7390 | 273 | The siege added **310 ms.** One false alarm, below. The other 48 checks held |
+| e7cb5625 | whole | 7397 | 260 | All 50 held. The siege added 42 ms |
+| merged | whole | 7399 | 193 | The siege added **1,067 ms.** The others held |
+| 12384000 | takedowns | 7391, 7393 | 43, 176 | Held, in one round and in four |
+| merged | takedowns, with previews | 7396 | 92 | Two rounds, and nothing was served. **A traceback,** below |
+| 12384000 | rush | 7392, twice | 84, 92 | Held. The first had twelve relays, so that few waited and one check was untried, and a fault of its own |
+| merged | rush | 7393 | 60 | **Three waits were not explained,** below |
+| the first bans | bans | 7394 | 66 | **One founder banned a relay alone** |
+| merged | bans | 7394 | 58 | Held |
+| the first single node; merged | takeovers | 7396; 7397 | 69; 66 | Held |
+| the first calls; merged | lenders | 7398; 7399 | 120; 74 | Held, but each had only one call and one switching off |
+
+Four further starts ended in faults of the new storms themselves, before they had judged anything.
+
+**The siege proves little on a crowded machine.** A relay waited 0.4, 0.1 and 0.7 ms for a processor at each turn in those three runs, and the delay follows that. The promise
+excepts relays whose processor does not keep up. That may explain the two failures, but does not clear the merged source.
+
+**What they found.**
+
+- **A directory that lost its file of bans could not withdraw its vote,** which stayed at the others. A later ban by one founder then held. That is [fixed](banning-relays.md).
+- **A download that is sent back to the line says so only once.** A last piece in flight then reports `progress`, and no event follows for 54 to 75 s, although `status` is right. This breaks P18, and is not fixed.
+- **Ctrl-C during a command's first imports prints a traceback.** It is not fixed.
+- At every takeover, the first single node said that 32 downloads were running. No check judges a wait's cause, so that was seen by reading the record, and was not looked for again.
+- `exit_status_is_true` did not know that a new home refuses to sign over an edition that it has lost (P47). It now excuses only that, and somebody else has read the change.
+
+**Can the new checks fail?** Each catches its forgery in every run. On seed 7395, `serves_without_asking` broke 2 of 11 readers' attempts and 32 of 56 visits. `holds_everybody_in_line`
+broke the check on small downloads, but neither of those on guards. One had asked that all of a reader's guards be idle, where the promise names one. It now catches that record, and passes the honest
+ones. The other missed because a silent guard's link closes first. The planted bug now covers that, but has not been run again. The checks on takeovers and lenders have only their forgeries.
+
+**Promises that became weaker.** P24: the strictest limit of a home's commands applies to them all. P53: a mirror takes its publisher's word for a reading, where it used to
+fetch every piece, and calls may delete a disk's worth. P63: a gateway's addresses name files. P115: a called mirror is not in the background.
+
+**The scripts of old bugs.** Of 252, 217 held. Most ran at 12384000, and 25 simulated ones at e7cb5625. None showed a new loss, leak or wrong answer, but **eleven remain undecided.**
+
+| scripts | why they did not hold |
+|---|---|
+| 13 | They need `--add`, `--moved` or an answer. New among them are `exclusion_undone_by_restart`, `mirror_overruns_its_disk` and `gateway_hangs_after_a_correction` |
+| 6 | They lacked a tool or an earlier build |
+| 3 | Two import a module that has moved, and one reloads an ended tab |
+| 2 | They show bugs that were still open at 12384000: mirrors' bids, and many downloads in one folder. They were not run on the fixes |
+| 11 | They ran out of time on the crowded machine: `tcp_readers_hiccup…`, `sim_directory_outage…`, `mirror_deletes_last…`, `verify_calls_damage…`, `stallers_starve…`, `verify_ignores_later…`, `mirror_drops_catalogue…`, `large_catalogue_freezes…`, `restored_mirror_offers…`, `slow_disk_share…` and `sim_large_archive…` |
+
+At the lowest priority, each script got a tenth of a core, so most of the first half hour was wasted. They need a quiet machine.
