@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import sys
 
 import pytest
 
@@ -69,6 +70,7 @@ def test_a_download_is_found_without_reading_its_neighbours_again(tmp_path, monk
     assert len(records) == 1
 
 
+@pytest.mark.skipif(sys.platform == "win32", reason="its change stamps are no times, so every file counts")
 def test_a_file_that_was_replaced_under_its_date_counts_as_touched(tmp_path, source):
     saved, manifest = save(source, tmp_path / "out"), source.manifest
     [dates] = tmp_path.glob("out/.lanternfish/*/dates")
