@@ -23,7 +23,7 @@ a daemon with 1,400 downloads in one folder was silent for minutes after a resta
 ## Measurements
 
 All are from a machine with two to ten runnable processes for each core, so processor seconds mean more than elapsed ones. Old is fc2e646a. Each cell has three runs.
-Runs of the benchmark's `files`, `downloads` and `collections` for both releases starved and were ended, so **those rows have no figures from whole commands.**
+Larger runs of the benchmark's `files`, `downloads` and `collections` starved and were ended, so **no row was measured at its full size.**
 
 The steps on small files were instead run in one thread, without a network, in memory, old beside new. These are the processor seconds of 20,000 files, times five.
 
@@ -53,7 +53,20 @@ These are elapsed seconds, with processor seconds in brackets, of old and new in
 mostly by sharing the manifest, and then to 5.1 by comparing dates folder by folder. That also took `get` again from 16.8 to 11.8. The changes to `share` were
 measured only together. In its profile, known files had been 35%, and the search for other paths' records 16%.
 
-A daemon with 2,000 downloads answered 9.6 s (4.2) after a restart, in one run. The search for earlier updates still took most of its workers' time then, and has since been shared.
+Whole commands on 10,000 files of 1 kB, on a virtual disk, once the machine had become quiet. The new release's third run was cut off.
+
+| command | old | new |
+|---|---|---|
+| `share` | 2.5, 3.4, 3.3 (3.0) | 1.4, 1.4 (1.5) |
+| `get` | 5.8, 6.0, 8.7 (3.7) | 5.9, 5.5 (4.8) |
+| `get` again | 2.0, 2.6, 2.0 (2.2) | 1.4, 1.3 (1.3) |
+| `verify` | 2.1, 2.1, 2.3 (2.1) | 1.0, 1.0 (0.9) |
+
+**So `get` has gained nothing that these runs show, and costs a third more processor time,** probably in the syncing threads. They shortened a lone commit, which
+had no event loop to contend with. If 100,000 files show the same, set `MAX_SYNCING_THREADS` to 1, or sync outside the interpreter.
+
+With 1,500 downloads in memory, a restarted daemon answered after 1.8 s, another `get` took 0.14 s, and a later `list` 0.04 s, in one run.
+Before that, one with 2,000 had answered 9.6 s (4.2) after a restart, in one run. The search for earlier updates still took most of its workers' time then, and has since been shared.
 
 ## What still separates them from the roofline
 
