@@ -492,7 +492,7 @@ All these runs shared their cores with other work, at loads of 40 to 330 on 32 c
 Four further starts ended in faults of the new storms themselves, before they had judged anything.
 
 **The siege proves little on a crowded machine.** A relay waited 0.4, 0.1 and 0.7 ms for a processor at each turn in those three runs, and the delay follows that. The promise
-excepts relays whose processor does not keep up. That may explain the two failures, but does not clear the merged source.
+excepts relays whose processor does not keep up. So the siege was run once more by itself, on the merged source and seed 7399, as the machine fell quiet. It added **20 ms,** and a relay waited under 0.05 ms.
 
 **What they found.**
 
