@@ -39,6 +39,7 @@ from lanternfish.host import evict_oldest_entries
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.records import SubscriptionRecord
+from lanternfish.library.rows import document_digest
 from lanternfish.manifest.names import composed
 from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Malformed
@@ -208,21 +209,12 @@ class SubscriptionTable:
         if not followed.newest or SignedEditionPointer.decode(uri, followed.newest).version < pointer.version:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:
+            # It is encoded twice, so that its bytes are never in memory beside both decoded editions.
+            if followed.document and followed.document != document_digest(catalogue.encode()):
+                system.release_free_memory()
+                followed = self._with_news(followed, catalogue)
             document = self._database.add_document(catalogue.encode())
             _DECODED.setdefault(document, catalogue)
-            if followed.document not in (None, document):
-                held = self.load_edition(followed.document)
-                news = catalogue.changes_since(held) if held else None
-                unseen = None if followed.is_news_seen else followed.gathered_news or followed.news
-                followed = replace(
-                    _with_former_links(followed, held or catalogue, catalogue),
-                    news=news,
-                    gathered_news=gathered_news(unseen, held, news, catalogue)
-                    if unseen and held and news
-                    else None,
-                    is_news_seen=False,
-                    withdrawn_names=withdrawn_names(held or catalogue, catalogue),
-                )
             parts = catalogue.description_parts() if catalogue.descriptions else ()
             is_lacking = followed.lacks_descriptions or not {*parts} <= {*followed.description_parts}
             followed = replace(
@@ -235,6 +227,20 @@ class SubscriptionTable:
                 lacks_descriptions=bool(parts) and is_lacking and not is_own,
             )
         draft.catalogues[str(uri)] = followed
+
+    def _with_news(self, followed: SubscriptionRecord, catalogue: Catalogue) -> SubscriptionRecord:
+        """Records how a new edition differs from the one that is held."""
+        held = self.load_edition(followed.document)
+        system.release_free_memory()  # That of its bytes, which the comparison would not use again.
+        news = catalogue.changes_since(held) if held else None
+        unseen = None if followed.is_news_seen else followed.gathered_news or followed.news
+        return replace(
+            _with_former_links(followed, held or catalogue, catalogue),
+            news=news,
+            gathered_news=gathered_news(unseen, held, news, catalogue) if unseen and held and news else None,
+            is_news_seen=False,
+            withdrawn_names=withdrawn_names(held or catalogue, catalogue),
+        )
 
     def store_descriptions(self, catalogue: str, companion: str, parts: Iterable[bytes]) -> None:
         """Stores the parts that were lacking, unless another edition has arrived meanwhile."""
