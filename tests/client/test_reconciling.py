@@ -31,11 +31,11 @@ def voices(owner):
 
 
 def served(daemon):
-    """The names of all the files that the node is giving out, without its catalogue."""
+    """The names of all the files that the node is giving out, without its catalogue and its mirrors' desk."""
     manifests = [
         seeding.manifest for seeding in daemon.client.user_node._seedings.values() if not seeding.closed
     ]
-    return {file.path[-1] for manifest in manifests for file in manifest.files} - {"catalogue.json"}
+    return {file.path[-1] for manifest in manifests for file in manifest.files} - {"catalogue.json", "desk"}
 
 
 def question(owner, method, **params):

@@ -85,7 +85,9 @@ def test_downloads_go_on_while_the_network_upgrades_and_an_authority_fails(seed)
 
     upgrade_authority(second)
     world.sim.run(15)
-    assert all(listing(world.relays[0], reader.machine).extensions[CLAIM] == b"new" for reader in readers)
+    for reader in readers:
+        listed = listing(world.relays[0], reader.machine)
+        assert (listed.protocols, listed.extensions[CLAIM]) == ((4, 5), b"new")
     first.kill()  # so no list is signed without the authority that understands none of this
     world.sim.run(6)
     serial = directory_client(old).consensus.serial
