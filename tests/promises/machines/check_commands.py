@@ -53,7 +53,7 @@ def links_stay_served(r):
 
 @check("P51", forge_delay("mirror stands in"))
 def mirror_stands_in(r):
-    yield from finishing(r, "mirror follows", "mirror stands in")
+    yield from awaited(r, "mirror follows", "mirror stands in")
 
 
 @check("P31", forge_delay("get past bad seeders"))
