@@ -364,6 +364,7 @@ class CatalogueMirror:
             earlier, (ShareUri.parse(one.link) for one in catalogue.collections)
         )
         self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
+        self._items, self.links = {}, frozenset()  # The last edition makes room for these tables.
         self.listed = [ShareUri.parse(item.link) for item in (*catalogue.collections, *allowed)]
         self._items = dict(zip(self.listed, catalogue.collections, strict=False))
         self._optional = {uri for uri in lacking if uri not in self._items and uri not in self.saved}
