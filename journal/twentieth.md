@@ -89,3 +89,11 @@ Each is one run, on other machines. What remains:
 - The largest client grew from 120 MiB to 139.
 
 We chose the rule for newcomers after looking at seed 1. **The last question** is therefore whether the figures hold on a seed that nobody has seen.
+
+## The fourth run
+
+e260caef on seed 7305 gave **1.68 / 2.04, and 4.69 at worst,** with relays 89% busy and 6.02 relayed bytes, in 72 core-hours. All 110 GB were identical to the originals.
+No earlier commit ran on that seed. So p95 is at the target on one seed and 2% above it on the other, and the median, the worst ratio and relays' use miss on both.
+
+In the third run the lab's emulated links had passed for stamped ones, so its readers rested without usable stamps. This run has that mended. Its `lateness` was 0.03,
+and large `download` relays were 91% busy in seconds 300-600.

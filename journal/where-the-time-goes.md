@@ -165,3 +165,29 @@ pairs are set aside, and only the first counts. No saved byte was wrong.
 At 7f66f73b, with no old run beside it, `overload` on seed 7251 gave 1.33 / 2.39, and 7.52 relayed bytes. On seeds 7251 to 7255,
 `symmetric.py` added 32, 5, 34, 1 and 39 ms when `arriving`, and 38, 48, 26, 24 and 34 ms `at-once`. Shortly before that commit, the
 crowd on seed 7241 added 21 ms, at a goodput of 36.2 Mbit/s.
+
+## After pooling, newcomers and cheaper cells
+
+Old and new ran at the same time, each on 10 or 11 cores of one machine, on seeds 7301, 7302 and 7303. No run had a violation. A star marks a round from
+which the host withheld over 5% of the processor time, and which is therefore set aside. Cells are time ÷ ideal, p50 / p95, and then relays busy.
+
+| | seed 7301 | 7302 | 7303 |
+|---|---|---|---|
+| *the first machine* | | | |
+| `duel-busy`, fc2e646a | 1.81 / 2.85, 87% | 1.77 / 2.41, 83% | 1.93 / 2.58, 83%* |
+| 12384000 | 1.54 / 2.35, 90% | 1.70 / 2.22, 84% | 1.68 / 2.13, 87%* |
+| `overload`, fc2e646a | 1.97 / 2.95, 82%* | 1.80 / 2.75, 87% | 1.76 / 2.73, 86% |
+| 12384000 | 1.29 / 2.33, 92%* | 1.31 / 2.35, 90% | 1.53 / 2.49, 85% |
+| `single-hidden`, b966598 | 1.069 | 1.071 | 1.060* |
+| fc2e646a | 1.086 | 1.072 | 1.068* |
+| 12384000 | 1.081 | 1.063 | 1.073* |
+| *the second* | | | |
+| `evening`, fc2e646a | 3.27 / 7.68, 69%* | 3.92 / 9.70, 69%* | 2.35 / 4.27, 73% |
+| b5c2b7d2 | 2.97 / 6.88, 75%* | 2.85 / 7.73, 72%* | 2.12 / 3.78, 79% |
+| `duel-busy`, b5c2b7d2 | 1.57 / 2.06, 90%* | 1.60 / 2.29, 87%* | 1.72 / 2.10, 88% |
+| `single-hidden`, b5c2b7d2 | 1.065* | 1.072* | 1.049 |
+
+`evening`'s p95 is 0.88 of fc2e646a's in the round that counts, and 0.90 and 0.80 in the others. The target is 0.65. On `single-hidden` the first working version is as fast
+as today's, since the line is the limit. Its relays spent twice the processor time, and its first piece took 8-10 s and not 5.
+
+Tor ran beside the first machine's rounds, and all nine results were lost: the judge asked its relays for their pauses, and failed on the answer.
