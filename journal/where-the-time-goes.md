@@ -191,3 +191,18 @@ which the host withheld over 5% of the processor time, and which is therefore se
 as today's, since the line is the limit. Its relays spent twice the processor time, and its first piece took 8-10 s and not 5.
 
 Tor ran beside the first machine's rounds, and all nine results were lost: the judge asked its relays for their pauses, and failed on the answer.
+
+## Beside Tor
+
+With that mended, Tor 0.4.9 ran the same seeds on a third machine, tuned and with BBR. The host withheld at most 0.3%. Only `overload` had our code beside it, so
+compare the other two with the table above. Cells are time ÷ ideal, p50 / p95.
+
+| | seed 7301 | 7302 | 7303 |
+|---|---|---|---|
+| `overload`, b5c2b7d2 | 1.37 / 2.29 | 1.28 / 2.28 | 1.31 / 2.32 |
+| its worst ratio; relayed bytes | 2.36; 7.42 | 2.33; 7.35 | 2.40; 7.35 |
+| `overload`, Tor with 2 circuits | 2.24 / 2.75 | 2.14 / 2.75 | 2.12 / 2.75 |
+| `duel-busy`, Tor with 16 | 1.39 / 5.84 | 1.49 / 6.07 | 2.48 / 3.80 |
+| `single-hidden`, Tor with 32 | 1.164 | 1.130 | 1.124 |
+
+So `overload` meets its targets of 1.4 / 2.4 and 7.5 bytes on all three seeds. On `duel-busy` our p95 is 0.35, 0.38 and 0.55 of Tor's, and Tor has the better median on two seeds.
