@@ -10,7 +10,7 @@ Every function here blocks.
 
 import contextlib
 import hashlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES, Catalogue
@@ -41,11 +41,10 @@ class EditionCache:
     def open_destination(self, edition: ShareUri) -> DownloadDestination:
         return DownloadDestination(edition, self._place_of(edition), disk=self._disk)
 
-    def restore(self, edition: ShareUri, document: bytes) -> None:
-        """Stores the pieces of an edition that are missing or damaged, if `document` is that edition."""
-        path, source = self._place_of(edition) / CATALOGUE_FILE_NAME, InMemoryEditionSource(document)
-        if source.manifest.uri != edition:
-            return
+    def restore(self, source: InMemoryEditionSource) -> None:
+        """Stores the pieces of an edition that are missing or damaged."""
+        edition, document = source.manifest.uri, source.document
+        path = self._place_of(edition) / CATALOGUE_FILE_NAME
         if read_or_empty_if_damaged(self._disk, path, 0, len(document)) != document:
             with contextlib.closing(self.open_destination(edition)) as destination:
                 store = destination.open_piece_store(source.manifest)
@@ -61,7 +60,9 @@ class EditionCache:
             self._disk.sync(path)
             self._disk.sync(path.parent)
 
-    def find_newest_edition(self) -> tuple[SignedEditionPointer, Path] | None:
+    def find_newest_edition(
+        self, decoding: Callable[[], contextlib.AbstractContextManager[None]]
+    ) -> tuple[SignedEditionPointer, Path] | None:
         """Returns the pointer and the file of the newest valid edition that is stored intact."""
         disk, pointers = self._disk, []
         for name in disk.list_folder(self._cache) if disk.stat(self._cache) else []:
@@ -73,7 +74,8 @@ class EditionCache:
                 path = self._place_of(pointer.edition) / CATALOGUE_FILE_NAME
                 document = disk.read(path, 0, MAX_CATALOGUE_BYTES)
                 if document and InMemoryEditionSource(document).manifest.uri == pointer.edition:
-                    Catalogue.decode(document)
+                    with decoding():  # The disk may hang, so it is read outside of this.
+                        Catalogue.decode(document)
                     return pointer, path
         return None
 

@@ -12,6 +12,7 @@ class InMemoryEditionSource(PartsSource):
 
     def __init__(self, document: bytes, name: str = CATALOGUE_FILE_NAME) -> None:
         super().__init__(name, {name: Part.in_memory(document)}, is_folder=False)
+        self.document = document
 
 
 def sign_edition(

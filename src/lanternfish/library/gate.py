@@ -72,7 +72,8 @@ class Gate:
             )
         if item.manifest and (name := self._excluded_file(item, item.manifest)):
             return f"it would seed {shown(name)}, which you excluded"
-        if item.link in self._copied_links or hashed_record_key(item.link) in self._choices.withdrawn_links:
+        withdrawn = self._choices.withdrawn_links
+        if item.link in self._copied_links or (withdrawn and hashed_record_key(item.link) in withdrawn):
             return "it would seed a file which you excluded"
         if audience == "visitors" and not item.manifest and self._has_ended_by_withdrawal(item.link):
             return "you have withdrawn a file of it"

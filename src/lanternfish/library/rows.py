@@ -85,7 +85,15 @@ def write_changes(
         )
         for digest in needed & documents.keys():
             if read_document(connection, digest) is None:
-                connection.execute("REPLACE INTO documents VALUES (?, ?)", [digest, documents[digest]])
+                _write_document(connection, digest, documents[digest])
+
+
+def _write_document(connection: sqlite3.Connection, digest: str, content: bytes) -> None:
+    """Writes in place, since SQLite would make two copies in memory of a statement's parameter."""
+    added = connection.execute("REPLACE INTO documents VALUES (?, zeroblob(?))", [digest, len(content)])
+    assert added.lastrowid is not None
+    with connection.blobopen("documents", "content", added.lastrowid) as blob:
+        blob.write(content)
 
 
 def rewrite_tables(

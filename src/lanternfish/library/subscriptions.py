@@ -13,6 +13,7 @@ import hashlib
 import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import islice
 from typing import Literal, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -35,7 +36,6 @@ from lanternfish.archive.pointer import (
     format_version_date,
     unix_time_of_version,
 )
-from lanternfish.host import evict_oldest_entries
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.records import SubscriptionRecord
@@ -210,10 +210,13 @@ class SubscriptionTable:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:
             # It is encoded twice, so that its bytes are never in memory beside both decoded editions.
-            if followed.document and followed.document != document_digest(catalogue.encode()):
+            document = followed.document and document_digest(catalogue.encode())
+            if followed.document != document:
                 system.release_free_memory()
                 followed = self._with_news(followed, catalogue)
-            document = self._database.add_document(catalogue.encode())
+                system.release_free_memory()
+            if not (document and document == followed.document and self._database.load_document(document)):
+                document = self._database.add_document(catalogue.encode())
             _DECODED.setdefault(document, catalogue)
             parts = catalogue.description_parts() if catalogue.descriptions else ()
             is_lacking = followed.lacks_descriptions or not {*parts} <= {*followed.description_parts}
@@ -363,6 +366,6 @@ def _former_links(known: dict[str, str | None], held: Catalogue, new: Catalogue)
     """Brings a subscription's `former_links` from the edition that was held up to the new one."""
     dropped, listed = new.links_dropped_since(held), {item.link for item in new.collections}
     former = {link: now and dropped.get(now, now) for link, now in known.items() if link not in listed}
-    former = {link: now if now in listed else None for link, now in (former | dropped).items()}
-    evict_oldest_entries(former, MAX_FORMER_LINKS)
-    return former
+    former |= dropped
+    latest = islice(former.items(), max(0, len(former) - MAX_FORMER_LINKS), None)
+    return {link: now if now in listed else None for link, now in latest}

@@ -129,9 +129,7 @@ class CatalogueMirror:
         # The paths of the wanted collections that have been complete at some time, including any now under
         # repair.
         self.places: dict[ShareUri, Path] = {}
-        self.troubles: dict[
-            ShareUri, str
-        ] = {}  # Why each copy that could not be opened for writing could not.
+        self.troubles: dict[ShareUri, str] = {}  # Why each unwritable copy could not be opened.
         self._user = user
         self._host = user.host
         self._disk = disk
@@ -139,9 +137,7 @@ class CatalogueMirror:
         self._report = report
         # The collections' sizes according to their manifests, because a catalogue may state false sizes.
         self._sizes: dict[ShareUri, int] = {}
-        self._stored_bytes: dict[
-            ShareUri, int
-        ] = {}  # Of the unfinished copies that have yielded their slots.
+        self._stored_bytes: dict[ShareUri, int] = {}  # Of the unfinished copies that yielded their slots.
         # The saved copies that have yet to be checked again, or cannot be read. They count as saved.
         self._unchecked: set[ShareUri] = set()
         self._items: dict[ShareUri, CatalogueEntry] = {}
@@ -182,9 +178,7 @@ class CatalogueMirror:
         self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
         self._is_closed = False  # Whether it has been dark for so long that its collections have no tasks.
         self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
-        self.arriving: dict[
-            ShareUri, Download
-        ] = {}  # The downloads that have a slot, and have not been saved.
+        self.arriving: dict[ShareUri, Download] = {}  # The unsaved downloads that have a slot.
 
     @property
     def downloads(self) -> list[Download]:
@@ -408,6 +402,12 @@ class CatalogueMirror:
             elif self.is_complete:
                 cause = self._subscriber.why_unfindable or UNANNOUNCED_CAUSE
                 self._report(WaitingEvent("announcing", cause, None, self._link))
+
+    def forget_edition(self) -> None:
+        """Frees most of a stopped mirror's memory, which would otherwise await the garbage collector."""
+        self._items, self._earlier, self._wanted, self._without_keeper = {}, {}, {}, deque()
+        self.links, self.listed = frozenset(), ()
+        self._subscriber.subscription = self._unstored.edition = None
 
     def _names_of_served_copies(self, version: int) -> list[tuple[str, str | None]]:
         """Returns the name and link of each collection that was served before the edition of this version.

@@ -117,6 +117,7 @@ class MirrorTask(TransferTask):
                 CATALOGUE_JOB_QUEUE, folder, await find_disk(self.host, real_folder)
             )
             self._holdings, is_limit_recorded = None, await self._record_limit()
+            self._drop_mirror()
             self._mirror = CatalogueMirror(
                 client.user_node,
                 self._uri,
@@ -186,10 +187,15 @@ class MirrorTask(TransferTask):
                 f"This catalogue lists {longest._listed:,} collections, and one home's mirrors may list"
                 f" {MAX_MIRRORED_COLLECTIONS:,} in all. Remove a mirror, or use another home for it."
             )
-            longest._mirror, longest._listed = None, 0
+            longest._drop_mirror()
             if longest is self:
                 raise Refused(message)
             longest.interrupt(message)
+
+    def _drop_mirror(self) -> None:
+        if self._mirror:
+            self._mirror.forget_edition()
+        self._mirror, self._listed = None, 0
 
     async def _refresh_summary_periodically(self) -> None:
         """Refreshes the progress summary on a timer.

@@ -43,6 +43,7 @@ from lanternfish.library.subscriptions import (
     SubscriptionTable,
     holding_whole_editions,
 )
+from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.runtime.errors import Refused
@@ -262,6 +263,7 @@ class CatalogueSubscriber:
                     self._fallback, self._fell_back_at = None, math.inf
                     self._tried.clear()
                     rest.spawn("falling back", self._fall_back(editions))
+                del known  # Its edition would stay in memory beside the next.
                 await self.news.wait_until(partial(lambda heard: self.ring.pointers is not heard, heard))
 
     async def _fall_back(self, editions: TaskGroup) -> None:
@@ -319,8 +321,9 @@ class CatalogueSubscriber:
 
     async def _resume_stored_edition(self, editions: TaskGroup) -> None:
         """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
+        find = partial(self._cache.find_newest_edition, holding_whole_editions)
         with contextlib.suppress(OSError, StoreError, Malformed):
-            if held := await self._host.await_blocking_job(self._job_queue, self._cache.find_newest_edition):
+            if held := await self._host.await_blocking_job(self._job_queue, find):
                 pointer, path = held
                 self.resumed_version = pointer.version
                 await self._remember(pointer, path)
@@ -345,8 +348,8 @@ class CatalogueSubscriber:
         def claim() -> DownloadDestination:
             # The home's copy of an edition may be the only one left. The download reports any trouble.
             with contextlib.suppress(OSError, StoreError, Refused):
-                if self._seed and (document := self._subscriptions.stored_document(self.uri)):
-                    self._cache.restore(uri, document)
+                if self._seed and (source := self._stored_copy_of(uri)):
+                    self._cache.restore(source)
             return self._cache.open_destination(uri)
 
         while True:
@@ -417,18 +420,22 @@ class CatalogueSubscriber:
 
         def load() -> InMemoryEditionSource | None:
             with contextlib.suppress(OSError, Refused):
-                if document := self._subscriptions.stored_document(self.uri):
-                    return InMemoryEditionSource(document)
+                return self._stored_copy_of(uri)
             return None
 
         host, uri = self._host, pointer.edition
-        source = await host.await_blocking_job(self._job_queue, load)
-        if source and source.manifest.uri == uri:
+        if source := await host.await_blocking_job(self._job_queue, load):
             await self._remember(None)
             seeding = self._user.start_seeding(source, host.now, public=self._public, listing=MIRRORED)
             seeding.is_reported = False
             with close_on_exit(host, seeding), self._announcing(pointer, seeding, editions):
                 await wait_until_writable(host, self._job_queue, partial(self._cache.open_destination, uri))
+
+    def _stored_copy_of(self, edition: ShareUri) -> InMemoryEditionSource | None:
+        with holding_whole_editions():
+            document = self._subscriptions.stored_document(self.uri)
+            source = InMemoryEditionSource(document) if document else None
+            return source if source and source.manifest.uri == edition else None
 
     def _on_announced(self, now: float) -> None:
         self.is_announced = True
