@@ -30,6 +30,7 @@ DESCRIPTOR_SIZE = (
 )
 
 _PUBLIC, _COMPLETE, _PARITY = 1, 2, 4
+_SHARES_SHIFT = 4
 _SIGNATURE_CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(RELAY_ID_SIZE)
 _NO_OWNER_TAG = bytes(OWNER_TAG_SIZE)
@@ -81,6 +82,7 @@ class SeederDescriptor:
     protocols: ProtocolVersionRange = SUPPORTED_PROTOCOL_VERSIONS
     # The seeder serves parity chunks, and accepts a first request for data inside the downloader's hello.
     has_parity: bool = False
+    shares: int = 0  # The handshakes among which to divide a collection that is too small to need a turn.
 
     def encode(self) -> bytes:
         """Returns the signed descriptor, which is always `DESCRIPTOR_SIZE` bytes long."""
@@ -112,9 +114,9 @@ class SeederDescriptor:
         )
         public, complete = bool(flags & _PUBLIC), bool(flags & _COMPLETE)
         encoded = encoded[:DESCRIPTOR_SIZE]
-        has_parity = bool(flags & _PARITY)
+        features = bool(flags & _PARITY), flags >> _SHARES_SHIFT
         return cls(
-            key, connection_key, version, public, complete, intro_circuits, encoded, protocols, has_parity
+            key, connection_key, version, public, complete, intro_circuits, encoded, protocols, *features
         )
 
 
@@ -147,7 +149,7 @@ class SeederKeys:
         self._version = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
 
     def sign(
-        self, public: bool, complete: bool, intro_circuits: Sequence[IntroCircuitAddress]
+        self, public: bool, complete: bool, intro_circuits: Sequence[IntroCircuitAddress], shares: int = 0
     ) -> SeederDescriptor:
         self._version += 1
         places = b"".join(intro_circuit.relay_id + intro_circuit.id for intro_circuit in intro_circuits)
@@ -155,7 +157,14 @@ class SeederKeys:
             self.key
             + self.connection_key.public
             + self._version.to_bytes(DESCRIPTOR_VERSION_SIZE)
-            + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY])
+            + bytes(
+                [
+                    public * _PUBLIC
+                    | complete * _COMPLETE
+                    | parity.AVAILABLE * _PARITY
+                    | shares << _SHARES_SHIFT
+                ]
+            )
         )
         body = (
             body

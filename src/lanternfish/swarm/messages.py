@@ -5,6 +5,7 @@ manifest is therefore transferred like any other content, over many connections 
 chunks are requested as a separate parcel, whose number is higher by `PARITY_PARCEL_OFFSET`.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
@@ -13,6 +14,7 @@ from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
+from lanternfish.onion.turns import ALLOWANCE_PARCELS
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.parity import PARITY_CHUNKS_PER_PARCEL
@@ -33,6 +35,8 @@ GREETING_SIZE = 2 + 10 * MAX_BITSET_WORDS_IN_GREETING
 DOWNLOAD_TOKEN_SIZE = 8
 # A download's first piece is divided into this many shares, each requested in one connection's handshake.
 FIRST_PIECE_SHARES = 6
+# On full relays, a small collection has a share for as many chunks as a new circuit may send at once.
+CHUNKS_PER_SMALL_SHARE, MIN_SHARES, MAX_SHARES = 16, 2, 12
 # Each share of the first piece has this many more parity chunks than data chunks. A very small piece relies
 # on these to survive loss.
 EXTRA_PARITY_CHUNKS_PER_SHARE = 2
@@ -70,6 +74,14 @@ def manifest_parcel_count(uri: ShareUri) -> int:
 
 def chunk_count(size: int) -> int:
     return -(-size // CHUNK_SIZE)
+
+
+def shares_if_small(manifest: Manifest) -> int:
+    """Returns the shares that a seeder's descriptor suggests, which are none if a download needs a turn."""
+    if manifest.piece_count > ALLOWANCE_PARCELS:
+        return 0
+    shares = math.ceil(chunk_count(manifest.total_bytes) / CHUNKS_PER_SMALL_SHARE)
+    return min(max(shares, MIN_SHARES), MAX_SHARES)
 
 
 # Each chunk's encoded index, and its part of the parcel.
@@ -158,7 +170,8 @@ class FirstPieceShare:
     """A request for one share of a download's first piece, which can be made before the manifest is known."""
 
     piece: int  # The piece number, which the seeder reduces modulo the number of pieces.
-    part: int  # Which share of the piece is requested, from 1 to FIRST_PIECE_SHARES.
+    part: int  # Which share of the piece is requested, from 1 to `parts`.
+    parts: int = FIRST_PIECE_SHARES
 
     def parcel_and_chunks(self, manifest: Manifest) -> tuple[int, int]:
         """Returns the parcel number, and the possibly empty bitset of this share's chunks."""
@@ -166,7 +179,7 @@ class FirstPieceShare:
             return 0, 0
         piece = self.piece % manifest.piece_count
         count = chunk_count(manifest.parcel_size(piece))
-        width = -(-count // FIRST_PIECE_SHARES)
+        width = -(-count // self.parts)
         chunks = bits.lowest_n_bits(width) << width * (self.part - 1) & bits.lowest_n_bits(count)
         width += EXTRA_PARITY_CHUNKS_PER_SHARE
         spares = (
@@ -195,10 +208,9 @@ class DownloaderHello:
         flags = self.watch | self.wants_manifest << 1 | self.seeds << 2 | self.wants_voucher << 3
         hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.fair_rate, round(self.rtt * 10)))
         # Every hello has the same length, because the introduction point can see the length.
-        share = self.share or FirstPieceShare(0, 0)
-        return (
-            self.token + b"".join(hints) + flags.to_bytes() + share.piece.to_bytes(3) + share.part.to_bytes()
-        )
+        share = self.share or FirstPieceShare(0, 0, 0)
+        request = share.piece.to_bytes(3) + bytes([share.parts << 4 | share.part])
+        return self.token + b"".join(hints) + flags.to_bytes() + request
 
     @classmethod
     def decode(cls, encoded: bytes) -> "DownloaderHello":
@@ -207,8 +219,9 @@ class DownloaderHello:
         fair_rate = reader.uint(2)
         tenths = reader.uint(2)
         flags = reader.uint(1)
-        piece, part = reader.uint(3), reader.uint(1)
-        share = FirstPieceShare(piece, part) if 1 <= part <= FIRST_PIECE_SHARES else None
+        piece, (parts, part) = reader.uint(3), divmod(reader.uint(1), 16)
+        is_valid = 1 <= part <= parts and MIN_SHARES <= parts <= MAX_SHARES
+        share = FirstPieceShare(piece, part, parts) if is_valid else None
         watch, wants_manifest, seeds, wants_voucher = (bool(flags & flag) for flag in (1, 2, 4, 8))
         return cls(token, fair_rate, tenths / 10, watch, wants_manifest, seeds, share, wants_voucher)
 

@@ -10,9 +10,18 @@ from lab.world import Original, World
 from lanternfish.cli.output import describe_wait_reason
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
+from lanternfish.onion.handshake import MAX_LOAD_CLASS
 from lanternfish.onion.turns import MAX_TURN_WAIT_S, TICKET_LIFETIME_S, TURN_S, Ticket
+from lanternfish.relay.load import LoadMeter
 from lanternfish.relay.turns import GuardLine
-from lanternfish.swarm.download.turn import OVERSTAY_S, STALLED_AFTER_S, TURN_CONNECTIONS, Turn
+from lanternfish.swarm.download.turn import (
+    OVERSTAY_S,
+    PROBE_AFTER_S,
+    PROBE_FULL_RELAYS_AFTER_S,
+    STALLED_AFTER_S,
+    TURN_CONNECTIONS,
+    Turn,
+)
 from tests.swarm.hostile_seeders import Hostile
 
 BOOK = Original.make("book", [1_500_000])
@@ -245,3 +254,47 @@ def test_a_download_that_nobody_seeds_gives_its_place_up_and_says_why_it_waits(g
     reader = world.downloader(BOOK)
     world.sim.run(STALLED_AFTER_S + TICKET_LIFETIME_S + 1)
     assert not tickets_held(world) and reader.machine.reported("waiting")[-1]["stage"] == "lookup"
+
+
+@pytest.mark.parametrize(("size", "shares"), [(1, 2), (50_000, 3), (200_000, 12)])
+def test_a_small_download_asks_for_its_piece_in_its_first_handshakes(guards, size, shares):
+    page = Original.make("page", [size])
+    world = network(page)
+    reader = world.downloader(page)
+    pool = reader.download.fetch.pool
+    world.sim.run_until(lambda: pool.connections, 10, step=0.001)
+    assert pool.connections[0].share.parts == pool.multipath.size == shares
+    world.sim.run_until(lambda: reader.saved_at, 10)
+    assert reader.machine.node._ticket.take_from_allowance(1, world.sim.now)  # It has paid only once.
+
+
+def test_a_seeder_that_calls_a_large_collection_small_jumps_no_line(guards, monkeypatch):
+    monkeypatch.setattr("lanternfish.swarm.messages.ALLOWANCE_PARCELS", 100)
+    world = network(FILM)
+    reader = world.downloader(FILM)
+    world.sim.run(60)
+    assert (
+        turns_awaited(reader) and reader.verified < 1_000_000 and not circuits_of(reader).circuits_per_relay
+    )
+
+
+@pytest.mark.parametrize("said_to_be_full", [False, True])
+def test_guards_that_all_lie_hold_a_download_only_until_it_probes(guards, monkeypatch, said_to_be_full):
+    monkeypatch.setattr(LoadMeter, "load_class", lambda *_: MAX_LOAD_CLASS * said_to_be_full)
+    world = network(FILM)
+    reader = world.downloader(FILM)
+    world.sim.run(PROBE_FULL_RELAYS_AFTER_S if said_to_be_full else PROBE_AFTER_S)
+    assert turns_awaited(reader) and reader.verified < 1_000_000
+    world.sim.run_until(lambda: reader.saved_at, 45, step=1)
+
+
+def test_a_slow_probe_has_one_connection_and_keeps_its_place_in_line(hostile, guards):
+    world = slow_network(hostile)
+    reader, most = world.downloader(BOOK), 0
+    world.sim.run(PROBE_AFTER_S)
+    for _ in range(60):
+        world.sim.run(1)
+        most = max(most, len(reader.download.fetch.pool.connections))
+        assert reader.download.status(world.sim.now)["waiting"]["stage"] == "turn"
+    assert most == 1 and not circuits_of(reader).circuits_per_relay
+    assert len({serial for *_, serial in guards.asked}) == 1

@@ -375,7 +375,7 @@ class OfferedCollection:
         self._listener = listener
         self._intro_circuits = intro_circuits
         self._uri = uri
-        self._copy = copy
+        self._copy, self._shares = copy, listing.shares
         self._labels: list[bytes] = []
         self._catalogue: OfferedCollection | None = None
         self._members: dict[OfferedCollection, None] = {}  # Only the offer of a whole catalogue has any.
@@ -395,9 +395,7 @@ class OfferedCollection:
         self._announced: object = None
         self._closed = False
         self._is_origin = complete and not listing.is_mirrored
-        self._stands_by = (
-            listing.is_mirrored or listener._public
-        )  # Once it is whole, it needs no turn to bid.
+        self._stands_by = listing.is_mirrored or listener._public  # Once whole, it needs no turn to bid.
         self._turns: CopyTurns | None = None  # Made when a download that is not an origin has finished.
         self._timer = listener._host.timer(self._update, now)
 
@@ -549,7 +547,9 @@ class OfferedCollection:
         state = intro_circuits, self._complete, max(1, self._intro_circuits.times_became_reachable)
         if intro_circuits and state != self._announced and (self.descriptor or self._begin_announcing(now)):
             self._announced = state
-            self.descriptor = self._seeder_keys.sign(listener._public, self._complete, intro_circuits)
+            self.descriptor = self._seeder_keys.sign(
+                listener._public, self._complete, intro_circuits, self._shares
+            )
             self._published.stands_by = self._stands_by and self._complete
             self._published.turns = self._turns if self._complete else None
             self._published.publish(self.descriptor, now)

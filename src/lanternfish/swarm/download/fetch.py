@@ -25,6 +25,7 @@ from lanternfish.swarm.download.scheduler import RequestScheduler
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.download.turn import Turn
 from lanternfish.swarm.messages import (
+    FIRST_PIECE_SHARES,
     FULL_BITSET,
     FirstPieceShare,
     chunk_count,
@@ -154,16 +155,18 @@ class PieceFetcher(ChunkIntake):
 
     def first_piece_request(self, peer: PeerState, now: float) -> FirstPieceShare | None:
         is_able = peer.descriptor.complete and peer.descriptor.has_parity and parity.AVAILABLE
-        is_sparing = self.table.throttle.rate or not self.pool.allows_redundant_requests(now)
         # The handshake's first message has no forward secrecy, so it must not name a piece that reveals the
         # user's interests.
-        is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.endgame_disabled
-        if not (is_able and is_whole) or is_sparing or self.pool.connections:
+        is_whole = self.wants_every_piece and not self._scheduler.endgame_disabled
+        if not (is_able and is_whole) or self.table.throttle.rate:
+            return None
+        is_first = self.wants_manifest() and not self.pool.connections
+        shares = self.turn.small_shares(self.pool, is_first, now) if self.turn else 0
+        if not (shares or (is_first and self.pool.allows_redundant_requests(now))):
             return None
         # Downloaders who will seed start with a random piece, so that they have different pieces to exchange.
-        return self._first_piece.next_share(
-            self._host.random.randrange(MAX_PIECES_PER_COLLECTION) * self.pool.seeds
-        )
+        piece = self._host.random.randrange(MAX_PIECES_PER_COLLECTION) * self.pool.seeds
+        return self._first_piece.next_share(piece, shares or FIRST_PIECE_SHARES)
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
         if connection.share:

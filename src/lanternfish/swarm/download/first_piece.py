@@ -1,16 +1,17 @@
 """Requests a download's first piece in the handshakes of its first connections, to save a round trip.
 
-Each handshake requests one share of the piece: a sixth of its chunks, and as many parity chunks. Four shares
-are usually enough to reconstruct the piece, so it waits neither for retransmissions nor for the slowest
+Each handshake requests one share of the piece: usually a sixth of its chunks, and as many parity chunks. Four
+are then usually enough to reconstruct the piece, so it waits neither for retransmissions nor for the slowest
 connections. The handshakes may be sent before the manifest is known, so the chunks that they bring are held
 here until the request table can accept them.
 """
+
+from dataclasses import replace
 
 from lanternfish.manifest import Manifest
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.messages import (
-    FIRST_PIECE_SHARES,
     MAX_SHARE_CHUNKS,
     FirstPieceShare,
     manifest_parcel_count,
@@ -27,15 +28,13 @@ class FirstPiecePrefetch:
         # The chunks received on each connection whose share is not yet in the request table.
         self.waiting: dict[DownloadConnection, list[ReceivedChunk]] = {}
         self._table = table
-        self._piece: int | None = None
-        self._shares = 0
+        self._latest: FirstPieceShare | None = None
 
-    def next_share(self, piece: int) -> FirstPieceShare | None:
-        """Returns the share for the next handshake. Every share is of the piece named in the first call."""
-        if self._piece is None:
-            self._piece = piece
-        self._shares += 1
-        return FirstPieceShare(self._piece, self._shares) if self._shares <= FIRST_PIECE_SHARES else None
+    def next_share(self, piece: int, parts: int) -> FirstPieceShare | None:
+        """Returns the share for the next handshake. The first call decides the piece and its parts."""
+        latest = self._latest or FirstPieceShare(piece, 0, parts)
+        self._latest = replace(latest, part=latest.part + 1)
+        return self._latest if latest.part < latest.parts else None
 
     def buffer_chunk(self, connection: DownloadConnection, chunk: ReceivedChunk) -> None:
         if len(self.waiting[connection]) < MAX_SHARE_CHUNKS:

@@ -297,7 +297,7 @@ class Seeding:
             on_open=self._on_open,
             on_findable=self._on_findable,
             copy=copy,
-            listing=listing,
+            listing=listing._replace(shares=messages.shares_if_small(self.manifest)),
         )
 
     @property
