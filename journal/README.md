@@ -209,4 +209,5 @@ If you read only a few entries, read these five:
 | [The whole peak](whole-peak.md) | What do relays at their real speeds give on real machines, and how soon does a disaster pass? |
 | [Where the time goes](where-the-time-goes.md) | What does a download wait for in a large, full network, and how far is it from the limit? |
 | [A twentieth of the peak](twentieth.md) | Do the gains hold at real speeds and sizes? |
+| [A whole day](whole-day.md) | What breaks first with collections of gigabytes, and with five times the users? |
 | [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |

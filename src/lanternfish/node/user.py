@@ -438,6 +438,7 @@ class UserNode:
             )
         listener, copy = self._listeners[public, slot], self._copy_label(source, pieces)
         seeding = Seeding(self._seeder, listener, source, pieces, now, on_damage, copy, listing)
+        seeding.is_public = public
         seeding.may_serve = may_serve
         self._seedings[uri, slot] = seeding
         return seeding

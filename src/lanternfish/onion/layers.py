@@ -18,8 +18,8 @@ CIRCUIT_KEEPALIVE_S = 30.0
 # Away from it, it is the circuit's *deference*. Every two steps of that halve the circuit's weight in the
 # relays' fair queues. A circuit can only give way, and so never outweighs one that does not.
 DEFERENCE_PER_HALVING = 2
-# Other users' traffic hides a guard only while their mean weight is about 0.75 or more, since an attacker
-# never gives way. Repeat the attacks in journal/pooling.md before making downloads defer more.
+# Other users' traffic hides a guard less the more they give way, since an attacker never does. Repeat the
+# attacks in journal/whole-day.md before making downloads claim less.
 MAX_DEFERENCE = 4
 # A light circuit could time a full relay's queue with fewer cells than a burst takes, which would make the
 # search for a guard cheaper. So a relay heeds deference only while the circuit is this many cells ahead of

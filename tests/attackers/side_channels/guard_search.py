@@ -2,10 +2,10 @@
 
 `bursts` times the attacker's own cells, which no design can prevent, and so sets the bar. `classes` reads the
 class of load in CREATED. `trains` has the attacker's relay ask for trains, and reads their timestamps.
-`light` times a few cells on a circuit that gives way.
+`light` times a few cells on a circuit that gives way. `double` and `fourfold` spread a burst over circuits.
 journal/attacks-on-load.md has the results.
 
-    python -m tests.attackers.side_channels.guard_search classes --load busy --connections 400 --jobs 8
+    python -m tests.attackers.side_channels.guard_search classes --load busy --connections 240 --jobs 8
 """
 
 import math
@@ -13,6 +13,7 @@ from bisect import bisect
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from itertools import cycle, islice
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -25,6 +26,7 @@ from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit
 from lanternfish.onion.layers import MAX_DEFERENCE, MAX_LEAD_CELLS
 from lanternfish.relay import trains
 from lanternfish.relay.load import LOAD_EPOCH_S
+from tests.attackers.side_channels import other_users
 from tests.attackers.side_channels.elimination import Candidate, best_within, searches
 from tests.attackers.side_channels.other_users import DEMANDS
 from tests.attackers.side_channels.rig import Prober, Setting, running
@@ -62,6 +64,7 @@ class Bursts(Probe):
 
     sizes, on_s, off_s = (16, 24, 40, 60, 95), 3.0, 3.0
     CELLS, TIMED_S, CREDIT_CELLS = 100, 1.0, 9  # A circuit's first cells go ahead of the others.
+    CIRCUITS = 1  # A burst that is spread over several has their joint weight.
 
     def __init__(self, peer: SwitchedPeer) -> None:
         super().__init__(peer)
@@ -85,7 +88,8 @@ class Bursts(Probe):
         times, capacity, readings = self._times[relay], relay.capacity / CELL_WIRE_BYTES, []
         for sent_at in self._sent_at[relay]:
             burst = [at for at in times[bisect(times, sent_at) :][:size] if at < sent_at + self.on_s]
-            timed = [at for at in burst if at < burst[0] + self.TIMED_S][min(self.CREDIT_CELLS, size // 3) :]
+            ahead = min(self.CIRCUITS * self.CREDIT_CELLS, size // 3)
+            timed = [at for at in burst if at < burst[0] + self.TIMED_S][ahead:]
             rate = (len(timed) - 1) / max(1e-4, timed[-1] - timed[0]) if len(timed) > 3 else 5
             readings.append(math.log(capacity / min(1.5 * capacity, rate)) if burst else 0)
         return readings
@@ -98,18 +102,25 @@ class Bursts(Probe):
             peer.spy.meddle,
             lambda hop, relay, _: _Timed(hop, self._times.get(relay, [])),
         )
-        self._host, self._circuits = prober.host, dict[Relay, Circuit]()
-        for relay in peer.candidates:
-            self._circuits[relay] = prober.time(
-                [relay, peer.spy.relay], no_op_callback, self.sim.now, keep=True
-            )
-            self._circuits[relay].weight = 2  # No grant paces such a circuit.
+        self._host, self._circuits = prober.host, {relay: list[Circuit]() for relay in peer.candidates}
+        for relay in peer.candidates * self.CIRCUITS:
+            circuit = prober.time([relay, peer.spy.relay], no_op_callback, self.sim.now, keep=True)
+            circuit.weight = 2  # No grant paces such a circuit.
+            self._circuits[relay].append(circuit)
         self.sim.run(4)
         peer.spy.meddle = honestly
 
     def _send(self, relay: Relay, now: float) -> None:
-        for _ in range(self.CELLS):
-            self._circuits[relay].send(END_TO_END_DATA_COMMAND, b"", now)
+        for circuit in islice(cycle(self._circuits[relay]), self.CELLS):
+            circuit.send(END_TO_END_DATA_COMMAND, b"", now)
+
+
+class DoubleBursts(Bursts):
+    CIRCUITS = 2
+
+
+class FourfoldBursts(Bursts):
+    CIRCUITS = 4
 
 
 class _Timed:
@@ -174,7 +185,7 @@ class LightBursts(Bursts):
 
     def _connect(self) -> None:
         super()._connect()
-        for circuit in self._circuits.values():
+        for (circuit,) in self._circuits.values():
             circuit.defer(MAX_DEFERENCE)
             for number in range(2 * self.toll_cells):  # A fifth of these leak away while they are sent.
                 send = partial(circuit.send, END_TO_END_DATA_COMMAND, b"")
@@ -220,6 +231,8 @@ class Classes(Probe):
 
 PROBES: dict[str, type[Probe]] = {
     "bursts": Bursts,
+    "double": DoubleBursts,
+    "fourfold": FourfoldBursts,
     "classes": Classes,
     "trains": Trains,
     "light": LightBursts,
@@ -234,6 +247,8 @@ class Scene:
     connections: int = CONNECTIONS
     cycles: int = 3
     relays: int = 120
+    others_weight: float = other_users.MEAN_WEIGHT
+    others_rate: float = other_users.MEDIAN_CELLS_PER_S
 
 
 def measure(kind: type[Probe], scene: Scene, seed: int) -> dict[int, list[Candidate]]:
@@ -241,6 +256,7 @@ def measure(kind: type[Probe], scene: Scene, seed: int) -> dict[int, list[Candid
     # The rig's relays hold no consensus, and would take their network for a tiny one.
     with (
         patch.object(trains, "SMALL_NETWORK_UPLINKS", 0),
+        patch.multiple(other_users, MEAN_WEIGHT=scene.others_weight, MEDIAN_CELLS_PER_S=scene.others_rate),
         running(Setting(seed, scene.relays, 0, scene.side)) as net,
     ):
         peer = SwitchedPeer(net, scene.side, scene.load, scene.cells_per_s, scene.connections)
@@ -265,13 +281,12 @@ def measure(kind: type[Probe], scene: Scene, seed: int) -> dict[int, list[Candid
 @click.option("--rate", default=Scene.cells_per_s, help="Of the transfer, in cells a second.")
 @click.option("--connections", default=Scene.connections)
 @click.option("--cycles", default=Scene.cycles)
+@click.option("--others-weight", default=Scene.others_weight, help="Of each honest circuit.")
+@click.option("--others-rate", default=Scene.others_rate, help="Its median, in cells a second.")
 @click.option("--seeds", default=8)
 @click.option("--jobs", default=1)
-def main(probe, reader, load, rate, connections, cycles, seeds, jobs) -> None:
-    kind, scene = (
-        PROBES[probe],
-        Scene(Side.DOWNLOAD if reader else Side.SEED, load, rate, connections, cycles),
-    )
+def main(probe, reader, rate, seeds, jobs, **options) -> None:
+    kind, scene = PROBES[probe], Scene(Side.DOWNLOAD if reader else Side.SEED, cells_per_s=rate, **options)
     with ProcessPoolExecutor(jobs, max_tasks_per_child=1) as pool:
         runs = list(pool.map(partial(measure, kind, scene), range(1, seeds + 1)))
     found = [

@@ -59,6 +59,11 @@ def test_a_large_download_on_full_relays_keeps_two_connections_and_gives_way_on_
     assert (multipath.size, multipath.mean_weight) == (2, pytest.approx(0.18, abs=0.01))
 
 
+def test_a_large_download_spreads_its_claim_over_more_paths_while_they_are_fast(connect):
+    multipath = steer([connect(300) for _ in range(6)], 10_000 * 900)
+    assert multipath.size > INITIAL_SIZE and multipath.mean_weight < 0.5
+
+
 def test_a_small_download_on_full_relays_opens_the_connections_that_it_can_repay(connect):
     assert INITIAL_SIZE + 2 < steer([connect(25) for _ in range(6)], 4500).size <= 4500 / 400
 
@@ -80,8 +85,7 @@ def test_a_fast_download_opens_no_more_connections_once_they_add_no_rate(connect
 
 def test_sizes_from_200_mb_to_20_gb_are_ordered_and_none_is_left_with_one_connection():
     small, middling, large = (
-        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900)
-        for megabytes in (200, 1000, 20_000)
+        target_claim(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900) for megabytes in (200, 1000, 20_000)
     )
     assert DEFAULT_MULTIPATH_PARAMETERS.max_size > small > 2 * middling > 3 * large
     assert target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 20, 20_000 * 900) == 2

@@ -4,6 +4,8 @@ import gc
 import weakref
 from unittest.mock import Mock
 
+import pytest
+
 from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
@@ -71,6 +73,17 @@ def test_a_full_seeder_stays_within_its_limit_and_still_lets_a_newcomer_in(monke
     newcomer = world.downloader(FILM, circuits=2)
     world.sim.run_until(lambda: newcomer.verified or connections(world, seeder) > 8, 30)
     assert connections(world, seeder) <= 8
+
+
+@pytest.mark.parametrize(("public", "kept"), [(False, 4), (True, 8)])
+def test_a_hidden_seeder_keeps_fewer_connections_than_a_public_one(public, kept, monkeypatch):
+    monkeypatch.setattr(seeding, "MAX_HIDDEN_CONNECTIONS", 4)
+    world = World(1)
+    seeder = world.seeder(FILM, up=3 * MBIT, public=public)
+    world.settle()
+    world.downloader(FILM, circuits=8)
+    world.sim.run(10)
+    assert connections(world, seeder) == kept
 
 
 def test_a_closed_connection_is_freed_without_waiting_for_the_collector(request):

@@ -6,7 +6,8 @@ connections' weights. `weight.py` divides that among them. The controller has tw
 1. **Size.** The claim rises with the download's rate, so all downloads claim less on a busy network. It also
    rises as the remaining work falls, so that short downloads go first, and slowly with age, so that equal
    ones end in turn. The number of connections follows the claim, while enough work remains to repay their
-   circuits. No relay or seeder is told any download's size.
+   circuits. A small claim is spread over more of them while they are fast. No relay or seeder is told any
+   download's size.
 2. **Resampling.** Every few seconds one more connection is opened over a new random path, and then the one
    that is worth least is closed (Key, Massoulié and Towsley, "Path selection and multipath congestion
    control", 2007). Circuits thus stay where relays have room, and drift away from where they have none.
@@ -206,7 +207,7 @@ class MultipathController:
         total = sum(rates)
         if not self._plateau_rate / PLATEAU_RATE_FACTOR < total < self._plateau_rate * PLATEAU_RATE_FACTOR:
             self._plateau_rate, self._plateau_size = total, proven
-        if self.typical_rate > self.tuning.max_connection_rate:
+        if self.typical_rate > self.tuning.unhindered_connection_rate:
             return FAST_GROWTH_FACTOR * self._plateau_size
         return 2 * proven
 
@@ -237,7 +238,7 @@ class MultipathController:
             tuning.connections_per_full_origin if peer.irreplaceable else tuning.connections_per_full_peer
         )
         rate = sum(connection.rate for connection in peer.connections)
-        return max(enough, math.ceil(rate / tuning.max_connection_rate))
+        return max(enough, math.ceil(rate / tuning.unhindered_connection_rate))
 
     def _has_had_trial(self, connection: DownloadConnection) -> bool:
         return connection.measured_for > self.tuning.trial_time_s

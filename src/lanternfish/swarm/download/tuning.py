@@ -24,8 +24,11 @@ class MultipathParameters:
     # A download opens no more connections if each would be slower than this, because acknowledgements and
     # keepalives would then cost too much.
     min_connection_rate: float = 8
-    # Connections that are faster than this show that relays have spare capacity, so the download opens more.
-    max_connection_rate: float = 400
+    # However small its claim, a download keeps enough connections for none to be faster than this. More paths
+    # find more idle relays, and giving way on them keeps the claim the same (journal/whole-day.md).
+    max_connection_rate: float = 120
+    # Connections that are faster than this compete with nobody, so a line or a processor is their limit.
+    unhindered_connection_rate: float = 400
     size_smoothing_s: float = 3  # The time constant with which the number of connections follows its target.
     # The time constant with which the estimate of a typical connection's rate decays when rates fall.
     typical_rate_decay_s: float = 6

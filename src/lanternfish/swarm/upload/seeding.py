@@ -30,6 +30,9 @@ from lanternfish.wire.sizes import CHUNK_SIZE
 # an idle one, or one of the downloader that has the most. Failing that, a downloader's first connection
 # replaces the oldest one of the busiest collection, so that nobody holds a place for good.
 MAX_UPLOAD_CONNECTIONS = 512
+# A peer's connections show in the load of a hidden seeder's guard by their weight beside everybody else's.
+# Honest readers give way, so the peer must not get as many (journal/whole-day.md).
+MAX_HIDDEN_CONNECTIONS = 256
 EVICTABLE_AFTER_IDLE_S = 20.0
 # A crowded uplink has no room either. Handshakes would use it up, so those that replace a connection get
 # this part of it for the busiest collection, and as much for the others, whose readers a flood must not
@@ -109,9 +112,7 @@ class Seeder:
     def make_room(self, token: bytes, seeding: "Seeding", now: float) -> bool:
         """Returns whether a downloader may open another connection."""
         if not self._uplink.is_crowded(now):
-            return len(self._connections) < MAX_UPLOAD_CONNECTIONS or bool(
-                self._eviction_candidate(token, now)
-            )
+            return self._has_place_for(seeding) or bool(self._eviction_candidate(token, now))
         crowds = Counter(self._connections.values())
         is_busiest = crowds[seeding] == max(crowds.values(), default=0)
         replacements = self._replacements_for_busiest if is_busiest else self._replacements_for_others
@@ -124,7 +125,7 @@ class Seeder:
         return leaver is not None
 
     def add(self, connection: UploadConnection, seeding: "Seeding", now: float) -> None:
-        is_full = len(self._connections) >= MAX_UPLOAD_CONNECTIONS
+        is_full = not self._has_place_for(seeding)
         leaver = (self._eviction_candidate(connection.token, now) or connection) if is_full else None
         self._connections[connection] = seeding
         self._timer.set_no_later_than(now + UPLOAD_REVIEW_INTERVAL_S)
@@ -135,6 +136,10 @@ class Seeder:
         del self._connections[connection]
         if not self._connections:
             self.crowds = Crowds()
+
+    def _has_place_for(self, seeding: "Seeding") -> bool:
+        count = len(self._connections)
+        return count < MAX_UPLOAD_CONNECTIONS and (seeding.is_public or count < MAX_HIDDEN_CONNECTIONS)
 
     def _eviction_candidate(self, token: bytes, now: float) -> UploadConnection | None:
         if not self._connections:
@@ -264,6 +269,7 @@ class Seeding:
         self.served = ServedContent(source.manifest)
         # False while a catalogue may have withdrawn the collection. It stays announced, but nobody is served.
         self.may_serve: Callable[[], bool] = always
+        self.is_public = False
         self.has_lost_files = False
         self.is_calling = False  # Set by a publisher while mirrors are to be served first.
         # Talks to a downloader that makes a remark. Only a seeding with a voucher ever does.
