@@ -8,7 +8,7 @@ from typing import Any
 
 from lab.internet import MBIT
 from lab.records import SAMPLE_INTERVAL, Life
-from lab.report import Report
+from lab.report import Report, uplinks_mbit
 from lab.workload import Member, percentile
 
 Table = list[dict[str, Any]]
@@ -26,6 +26,7 @@ PERCENTS = 50, 90, 99, 100
 GROUPS = {"faster half": 50, "50-90%": 90, "90-99%": 99, "slowest 1%": 100}
 SIZE_BOUNDS_MBIT = 20, 80
 PERIOD_S = 300
+AFTERMATH_S = 180
 
 
 def tables(report: Report) -> list[Table]:
@@ -41,6 +42,7 @@ def tables(report: Report) -> list[Table]:
         _shares(report, "relay capacity: ", until_s),
         _relay_use(report, until_s),
         _slowest(report, downloads),
+        *([_recovery(report)] if report.faults else []),
     ]
 
 
@@ -133,6 +135,23 @@ def _slowest(report: Report, downloads: list[Member]) -> Table:
             rows.append({"means of": name} | _means(map(describe, ranked[start:end])))
         start = end
     return rows
+
+
+def _recovery(report: Report) -> Table:
+    """What was left of the relays in each interval after the first fault, and how well it was used."""
+    relays, verified = report.cast.of("relay"), report.series("verified")
+    start_s = min(fault.start_s for fault in report.faults)
+    whole_mbit = sum(relay.up_mbit for relay in relays)
+    return [
+        {
+            "seconds after the fault": round(t - start_s),
+            "% of uplinks alive": 100 * uplinks_mbit(relays, t + SAMPLE_INTERVAL / 2) / whole_mbit,
+            "goodput, Mbit/s": verified[t] / SAMPLE_INTERVAL / MBIT,
+            "% of what they can carry": 100 * share,
+        }
+        for t, share in report.goodput_after_faults().items()
+        if t < start_s + AFTERMATH_S
+    ]
 
 
 def _means(rows: Iterable[dict[str, float]]) -> dict[str, float]:

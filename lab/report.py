@@ -55,14 +55,18 @@ class Report:
             raise ValueError("a digest is from another run: check the workload, the seed and --machines")
         self.lives = {name: life for digest in self.digests for name, life in digest.lives.items()}
         self.survivors = [member for member in cast.of("downloader") if _survives(member)]
-        sources = cast.of("seeder") + [
-            member for member in self.survivors if member.stay and self.saved(member)
-        ]
-        alive = {name for source in sources if _survives(source) for name in source.collections}
+        seeded = {name for seeder in cast.of("seeder") if _survives(seeder) for name in seeder.collections}
+        # A reader who saved a collection, and stays, keeps it alive after all its seeders have gone.
+        heirs = {
+            member.collections[0]: member
+            for member in self.survivors
+            if member.stay and self.saved(member) and member.collections[0] not in seeded
+        }
+        alive = seeded | heirs.keys()
         self.judged = [member for member in self.survivors if member.collections[0] in alive]
-        # The ideal model would wait for ever for downloads that cannot finish. Leaving those out can only
-        # shorten the ideal times.
-        self.ideal = cast.ideal_seconds(self.judged)
+        # The ideal model would wait for ever for downloads that have no source in it. So it leaves out those
+        # that cannot finish, and takes heirs for seeders. Both can only shorten the ideal times.
+        self.ideal = cast.ideal_seconds(self.judged, more_seeders=list(heirs.values()))
         self.took = {member: (self.saved(member) or math.inf) - member.start_s for member in self.judged}
         self.ratios = [self.took[member] / self.ideal[member] for member in self.judged if not member.patient]
 
@@ -102,9 +106,9 @@ class Report:
             verified = digest.series.get("verified", {})
             before += fmean(verified.get(t, 0) for t in range(end - BASELINE_S, end, SAMPLE_INTERVAL))
         relays = self.cast.of("relay")
-        for_each_mbit = before / _uplinks_mbit(relays, start_s - 1)
+        for_each_mbit = before / uplinks_mbit(relays, start_s - 1)
         return {
-            t: amount / max(1, for_each_mbit * _uplinks_mbit(relays, t + SAMPLE_INTERVAL / 2))
+            t: amount / max(1, for_each_mbit * uplinks_mbit(relays, t + SAMPLE_INTERVAL / 2))
             for t, amount in self.series("verified").items()
             if t >= start_s
         }
@@ -136,11 +140,12 @@ class Report:
             **{f"ratio_p{p}": percentile(self.ratios, p) for p in (50, 95, 100)},
             **{f"seconds_p{p}": percentile(list(self.took.values()), p) for p in (50, 95)},
             "by_kind": {kind: self._times(members) for kind, members in self._kinds().items() if members},
-            **({"recovery_s": self._recovery_s()} if self.faults else {}),
+            **(self._disaster() if self.faults else {}),
             "first_verified_s_p95": percentile(firsts, 95),
             "longest_stall_s_p95": percentile([life.longest_stall_s for life in downloads], 95),
             "longest_stall_s": max((self.lives[member.name].longest_stall_s for member in heard), default=0),
             "resumed": len(resumed),
+            "resumed_gb": sum(before for before, _ in resumed) / 1e9,
             "resumed_with_less": sum(after < before for before, after in resumed),
             "relay_peak_mib": max((life.peak_mib for life in relays), default=0),
             "relay_most_circuits": max((life.most_circuits for life in relays), default=0),
@@ -194,6 +199,14 @@ class Report:
         times = {f"{name}_p{p}": percentile(column, p) for name, column in columns.items() for p in (50, 95)}
         return rounded({"downloads": len(members)} | times)
 
+    def _disaster(self) -> dict[str, float]:
+        relays = self.cast.of("relay")
+        destroyed = sum(relay.up_mbit for relay in relays if not _survives(relay))
+        return {
+            "capacity_destroyed": destroyed / sum(relay.up_mbit for relay in relays),
+            "recovery_s": self._recovery_s(),
+        }
+
     def _recovery_s(self) -> float:
         """The seconds from the first fault until the network had recovered."""
         shares = self.goodput_after_faults()
@@ -214,7 +227,7 @@ class Report:
     def _relays_busy(self) -> float:
         """The part of the live relays' uplinks that was used at the peak."""
         relays = [relay for relay in self.cast.of("relay") if relay.name in self.lives]
-        mbit = sum(_uplinks_mbit(relays, t) for t in self._peak_intervals)
+        mbit = sum(uplinks_mbit(relays, t) for t in self._peak_intervals)
         return self._at_peak("relay sent") / max(1, mbit * MBIT * SAMPLE_INTERVAL)
 
     @cached_property
@@ -236,7 +249,7 @@ class Report:
         return sum(amount for t, amount in self.series(*names).items() if t >= 0)
 
 
-def _uplinks_mbit(relays: list[Member], t: float) -> float:
+def uplinks_mbit(relays: list[Member], t: float) -> float:
     return sum(relay.capacity(t)[0] for relay in relays)
 
 

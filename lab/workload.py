@@ -208,11 +208,13 @@ class Cast:
     def outage(self, fault: Fault) -> Outage:
         return Outage(fault.at_s, fault.at_s + fault.undo_after_s, fault.do, fault.mbit * self.scale)
 
-    def ideal_seconds(self, downloaders: Sequence[Member]) -> dict[Member, float]:
+    def ideal_seconds(
+        self, downloaders: Sequence[Member], more_seeders: Sequence[Member] = ()
+    ) -> dict[Member, float]:
         """Returns each download's ideal duration, omitting any download that the outages make impossible."""
         ideal: dict[Member, float] = runpy.run_path(str(IDEAL))["ideal_seconds"](
             self.of("relay"),
-            self.of("seeder"),
+            [*self.of("seeder"), *more_seeders],
             downloaders,
             {name: self.size(name) for name in self.files},
             statistics.mean(self.workload.links.loss_pct),

@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lab import originals, records
 from lab.layout import Layout
@@ -18,7 +19,7 @@ def progress(verified):
     return {"event": "progress", "verified_bytes": verified, "total_bytes": 10}
 
 
-def verdict(folder, story, *, spoil=None, away=(), machines=17):
+def verdict(folder, story, *, spoil=None, away=(), machines=17, workload=WORKLOAD):
     """`story` is what the only downloader reports, a hundred seconds apart."""
     originals.write(folder / "originals" / "recording", [1000, 0])
     copy = folder / "downloader0" / "out" / "recording"
@@ -33,7 +34,7 @@ def verdict(folder, story, *, spoil=None, away=(), machines=17):
         record.now = lambda t=t: 100 * t
         record.write("downloader0", **event)
     records.digest(folder, folder).save(folder / "digest")
-    layout = Layout(Cast(WORKLOAD, 1), machines)  # one each: the seeder is on 15, the downloader on 16
+    layout = Layout(Cast(workload, 1), machines)  # one each: the seeder is on 15, the downloader on 16
     return Report(
         layout, [records.Digest.load(folder / "digest")], [*map(MachineFault.parse, away)]
     ).figures()
@@ -60,7 +61,9 @@ def test_recovery_is_lasting_goodput_in_proportion_to_the_live_relays(shares, se
     verified = {10 * n: 1e6 * share for n, share in enumerate([1] * 10 + [left * each for each in shares])}
     lives = {member.name: records.Life(member.role) for member in layout.machines[1]}
     digest = records.Digest(1, end_s=200, lives=lives, series={"verified": verified})
-    assert Report(layout, [digest], [MachineFault.parse("2@100")]).figures()["recovery_s"] == seconds
+    figures = Report(layout, [digest], [MachineFault.parse("2@100")]).figures()
+    assert figures["recovery_s"] == seconds
+    assert figures["capacity_destroyed"] == pytest.approx(1 - left, abs=0.001)
 
 
 @pytest.mark.parametrize(
@@ -82,6 +85,13 @@ def test_each_broken_promise_is_a_violation(tmp_path, story, spoil, complaint):
 def test_a_download_is_excused_only_if_it_or_its_sources_are_gone_for_good(tmp_path, away, judged):
     figures = verdict(tmp_path, [STARTED], spoil=Path.unlink, away=[away])
     assert figures["downloads_judged"] == figures["violation_count"] == judged
+
+
+def test_a_download_that_was_saved_before_its_seeder_died_is_timed(tmp_path):
+    workload = replace(WORKLOAD, downloaders=[replace(group, stay=True) for group in WORKLOAD.downloaders])
+    figures = verdict(tmp_path, [STARTED, SAVED], away=["15@101"], workload=workload)
+    assert (figures["downloads_judged"], figures["violations"]) == (1, [])
+    assert 1 < figures["ratio_p95"] < 2
 
 
 def test_content_that_a_user_uploads_is_counted_by_the_kind_of_seeder(tmp_path):
