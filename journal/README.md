@@ -210,4 +210,5 @@ If you read only a few entries, read these five:
 | [Where the time goes](where-the-time-goes.md) | What does a download wait for in a large, full network, and how far is it from the limit? |
 | [A twentieth of the peak](twentieth.md) | Do the gains hold at real speeds and sizes? |
 | [A whole day](whole-day.md) | What breaks first with collections of gigabytes, and with five times the users? |
+| [A disaster](disaster.md) | Does a quarter of the peak recover when it loses a third of itself? |
 | [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |

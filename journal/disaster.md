@@ -20,3 +20,7 @@ Goodput is back at 90% of what the survivors can carry within 60 s. With the out
 
 **A smaller question comes first,** since the quarter can run only once: does `lab machine` come back after a real power cut, which drops unsynced writes?
 Ten machines of one core answer that in five minutes.
+
+**So does another,** which the simulator raised. After the loss of half the relays, its downloads gave up many of their new connections, and took over a minute to get them back.
+How much that costs depended on the relays' speed, and real speeds need a twentieth of the peak. So two twentieths, with and without the cure, meet the same disaster
+at 180 s, on 40 machines for ten minutes.

@@ -68,6 +68,22 @@ def test_a_small_download_on_full_relays_opens_the_connections_that_it_can_repay
     assert INITIAL_SIZE + 2 < steer([connect(25) for _ in range(6)], 4500).size <= 4500 / 400
 
 
+@pytest.mark.parametrize(("left", "is_kept"), [(1, True), (5, False)])
+def test_slow_first_rates_after_losing_most_connections_do_not_lower_their_number(connect, left, is_kept):
+    multipath = MultipathController(DEFAULT_MULTIPATH_PARAMETERS, 0)
+
+    def watch(seconds, rate, count=None):
+        for second in seconds:
+            working = [connect(rate / multipath.size) for _ in range(count or multipath.size)]
+            multipath.update_connection_target(working, 20_000, False, second)
+        return multipath.size, multipath.mean_weight
+
+    before = watch(range(1, 50), 150)
+    watch([50], 150, left)
+    assert (watch(range(51, 75), 40) == pytest.approx(before, rel=0.01)) == is_kept
+    assert watch(range(75, 120), 40)[0] < before[0] / 2
+
+
 def grow(connect, rate_with) -> int:
     """Returns the size that a large download reaches, if `rate_with(size)` is its total rate."""
     multipath = MultipathController(DEFAULT_MULTIPATH_PARAMETERS, 0)

@@ -39,6 +39,9 @@ CONNECTION_COUNT_HYSTERESIS = 0.75
 PLATEAU_RATE_FACTOR, FAST_GROWTH_FACTOR = 1.2, 1.5
 # The total rate that a download assumes until it has measured a connection.
 INITIAL_CHUNKS_PER_S = 1200.0
+# A download that loses most of its connections keeps their number and claim for this long. If many others
+# lost theirs too, the first rates on the new ones only show relays busy with circuits (journal/disaster.md).
+REBUILDING_S = 30.0
 RATIONED_CHUNKS_PER_S = 16.0  # It assumes this for each connection instead, if it has had to wait for a turn.
 
 
@@ -80,6 +83,9 @@ class MultipathController:
         self._nearly_done = False
         # The total rate and the number of proven connections when that rate last changed noticeably.
         self._plateau_rate, self._plateau_size = 0.0, 0
+        # The size and the claim when the download last had all its connections, until it has lost most.
+        self._complete = self._before_loss = 0, 0.0
+        self._rebuilding_until = -math.inf
 
     @property
     def relays_have_room(self) -> bool:
@@ -123,6 +129,7 @@ class MultipathController:
             if not self.has_measured:
                 # The optimistic initial estimate would make each new connection overload its path.
                 self.typical_rate = tuning.min_connection_rate
+        self._notice_losses(len(active), now)
         rates = [connection.rate_when_heard for connection in active if connection.has_measured_rate]
         if not rates:
             return
@@ -139,6 +146,9 @@ class MultipathController:
         if not self.fixed and self.ration is None:
             most = max(self.size, min(repaid, self._growth_limit(rates, proven)))
             wanted = min(self._wanted_size(active, chunks_left, now), most)
+            if now < self._rebuilding_until:
+                size, claim = self._before_loss
+                wanted, self._claim = max(wanted, min(size, self.size)), max(self._claim, claim)
             if self._nearly_done or backing_off or not self.has_measured:
                 wanted = min(wanted, self.size)
             self._smoothed_size += (wanted - self._smoothed_size) * -math.expm1(
@@ -197,6 +207,13 @@ class MultipathController:
         if self.fixed or not peer.is_uplink_full(now):
             return math.inf
         return max(1, min(self.size - 1, self._useful_connections(peer, now)))
+
+    def _notice_losses(self, active: int, now: float) -> None:
+        if 2 * active < self._complete[0]:
+            self._before_loss, self._complete = self._complete, (0, 0.0)
+            self._rebuilding_until = now + REBUILDING_S
+        elif active >= self.size and self.has_measured and now >= self._rebuilding_until:
+            self._complete = self.size, self._claim
 
     def _growth_limit(self, rates: Sequence[float], proven: int) -> float:
         """Returns how far the number may rise before the new connections have shown what they add.
