@@ -53,11 +53,6 @@ class Task:
         self._timer = host.timer(self._step, 0)
         host.unstarted_tasks[self] = None
 
-    def __del__(self) -> None:
-        # A node may be killed before the task starts. Closing the coroutine avoids Python's warning that it
-        # was never awaited.
-        self._coroutine.close()
-
     def wake(self) -> None:
         if not self.ended:
             self._timer.set(0)

@@ -132,6 +132,14 @@ class Host:
         self.is_onlooker = False
         self._memory = dict(memory or {})
 
+    def cancel_unstarted_tasks(self) -> None:
+        """Python would warn that their coroutines were never awaited."""
+        for task in [*self.unstarted_tasks]:
+            task.cancel(self.now)
+
+    # A simulated node is simply dropped. The collector finalises it before its coroutines, which are younger.
+    __del__ = cancel_unstarted_tasks
+
     def unix_time(self, now: float) -> float:
         """Converts `now` to Unix time. `now` is monotonic time, which is meaningless to other nodes."""
         return now + self.unix_offset

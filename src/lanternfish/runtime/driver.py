@@ -157,9 +157,7 @@ class EventLoopDriver:
             self._saved_state.save()
 
     def close(self) -> None:
-        # The garbage collector would warn of each coroutine that was never run, as after a failed start.
-        for task in [*self.host.unstarted_tasks]:
-            task.cancel(self.host.now)
+        self.host.cancel_unstarted_tasks()
         self._workers.close()
         self.udp.close()
         if self.streams:
