@@ -132,8 +132,12 @@ def test_a_download_that_seeds_does_not_invite_itself():
 
 @pytest.mark.slow
 @pytest.mark.timeout(1800)
+@pytest.mark.cores(PROCESSES)
 @open_bug("slow_recovery_when_a_guard_dies", pytest.fail.Exception)
 def test_every_download_is_soon_back_at_speed():
     troubles = sorted(TROUBLES, key="guards trickle".__ne__)  # The likeliest to miss goes first.
-    if not all(recovers_in_time(trouble, seed) for trouble in troubles for seed in range(3 * len(SEEDS))):
-        pytest.fail("a download missed its limit")
+    with ProcessPoolExecutor(min(PROCESSES, os.cpu_count() or 1), get_context("fork")) as pool:
+        for trouble in troubles:
+            # The runs that have not begun are cancelled as soon as `all` lets go of the results.
+            if not all(pool.map(partial(recovers_in_time, trouble), range(3 * len(SEEDS)))):
+                pytest.fail("a download missed its limit")
