@@ -1,6 +1,6 @@
-"""Makes every Hypothesis test repeatable, so that neither chance nor a busy machine decides its result.
+"""Makes the tests repeatable, so that neither chance nor a busy machine decides their results.
 
-To look for new failures with other examples, run `pytest --hypothesis-profile=explore`.
+To look for new failures with other draws, run `pytest --hypothesis-profile=explore --draws=1`.
 """
 
 import gc
@@ -8,6 +8,7 @@ import os
 import re
 import tempfile
 from pathlib import Path
+from random import Random
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -30,6 +31,26 @@ def pytest_collection_finish():
     """With Python's defaults, the collector takes up to a fifth of a large simulation's time."""
     gc.freeze()
     gc.set_threshold(10_000, 10, 10)
+
+
+def pytest_addoption(parser):
+    parser.addoption("--draws", type=int, default=0, help="the seed of the simulated homes' keys and ids")
+
+
+# The tests in these folders give real homes to simulated nodes.
+SIMULATED_HOMES = re.compile("tests/(archive|client|daemon|library|promises|upgrade)/")
+
+
+@pytest.fixture(autouse=True)
+def repeatable_draws(request):
+    """A home draws its keys from the system, and they decide which relays list its catalogue."""
+    from tests.scheduling import demand_of  # A plugin must not be imported before pytest loads it.
+
+    test = request.node
+    with pytest.MonkeyPatch.context() as patch:
+        if SIMULATED_HOMES.match(test.nodeid) and not demand_of(test).is_real_time:
+            patch.setattr(os, "urandom", Random(f"{request.config.option.draws} {test.nodeid}").randbytes)
+        yield
 
 
 # Words in the names of the slow tests that kill processes or fill disks, for which a sync must take its time.

@@ -27,7 +27,7 @@ from lanternfish.runtime import Refused
 from tests.open_bugs import open_bug
 from tests.store.rig import put
 
-FILES = {"a.txt": b"side A", "b.pdf": os.urandom(300_000), "c.wav": os.urandom(300_000)}
+FILES = {"a.txt": b"side A", "b.pdf": Random(1).randbytes(300_000), "c.wav": Random(2).randbytes(300_000)}
 
 
 @pytest.fixture
