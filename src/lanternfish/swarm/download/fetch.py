@@ -36,6 +36,7 @@ from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
 
 REQUEST_ASSIGNMENT_INTERVAL_S = 0.1
 CONNECTION_REVIEW_INTERVAL_S = 0.3
+WAITING_INTERVAL_S = 1.0  # Replaces both while the download stands in line. A guard's call wakes it at once.
 
 # A manifest of up to this size is requested in every connection's handshake, which saves a round trip.
 SMALL_MANIFEST_BYTES = 16 * CHUNK_SIZE
@@ -132,6 +133,7 @@ class PieceFetcher(ChunkIntake):
         # Requests for hashes only are not made urgent, because parity chunks cover a whole parcel and cannot
         # speed them up.
         self._scheduler.awaited = [number for number in numbers if hurry and number not in self._heads]
+        self._timer.set_no_later_than(self._host.now + REQUEST_ASSIGNMENT_INTERVAL_S)
 
     def close(self, now: float) -> None:
         """Stops fetching. If everything wanted has arrived, the connection pool is released for reuse."""
@@ -234,6 +236,8 @@ class PieceFetcher(ChunkIntake):
         self._scheduler.expects_growth = not self.pool.finds_relays_full(now)
         self._scheduler.takes_turns = self.pool.multipath.ration is not None
         self._scheduler.assign(self.pool.connections, now)
+        if self.pool.multipath.ration == 0 and not self.pool.connections:
+            self._timer.set(now + WAITING_INTERVAL_S)
 
     def _ration_connections(self, now: float) -> None:
         ration = self.turn.ration(self.pool, self._manifest is not None, now) if self.turn else None
