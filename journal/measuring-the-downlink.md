@@ -141,9 +141,9 @@ Each day's first trains start afresh. A relay that is no longer tight also lifts
 
 What is left is the uplink's own estimate, which takes 3 to 10 s to climb.
 
-| other way to have one rule | why not (reasoned, not built) |
+| other way to have one rule | why not (only the first was built) |
 |---|---|
-| Delete the vote, and measure daily | A line that slows would hold a full queue until the next day. Neighbours that ignore grants would go unnoticed. |
+| Delete the vote, and measure daily | A line that slows would hold a full queue until the next day. Neighbours that ignore grants would go unnoticed. This one we did run, as `lab.experiments.queue_vote`: when busy relays' downlinks fall from 50 to 5 Mbit/s, the median queue is 4 ms with the vote, and 247 and 248 ms without it, on two seeds. |
 | Let the vote only ask for trains | The vote's code stays, the queue stands for 3 s longer, and a line that changes often uses up its senders' allowances. |
 | Let the vote judge the trains too | It doubts evidence that is younger than a second, and a train lasts 0.12 s. The trains' own test of a queue now only ends a survey. |
 | Let traffic raise the capacity directly | A pause delivers cells in bunches, which an earlier design had to allow for. |
@@ -174,6 +174,30 @@ We first feared a regression, but the last two rows show none. `arriving` follow
 
 So the scene needs 16 idle cores, not eight, and the ten runs should be repeated on those. `at-once` fills the uplinks, so the smaller margin may have cost it a few milliseconds: earlier runs on other seeds gave 24 to 48. That was not paired.
 The judge's `crowd` added 28 ms, at 36.9 Mbit/s, on seed 7365.
+
+### Ten more, on 16 cores each
+
+**Six of ten held in each scene, so the exception stays.** These are of 1af04216, on seeds 74010 to 74019, two networks at a time on an otherwise idle virtual machine. Its host withheld 42, 13, 17, 8 and 0.1% of the processor time in the five rounds.
+
+| the emulator's share of packets over 5 ms late | `arriving`, ms | `at-once`, ms |
+|---|---|---|
+| under 0.0001 | 31, 31, 37, 41, 42 | 35, 35, 36, 36, 46 |
+| 0.0002 to 0.0003 | 15, **58** | 45, **55, 56** |
+| 0.0007 to 0.001 | **142, 152** | **81** |
+| over 0.01, which the judge distrusts or nearly so | **368** | **252** |
+
+The emulator has real-time priority, so it is late only when the machine itself stands still. All ten runs in which it did not held, and eight of the ten others failed. We chose that division after seeing the runs, so it is a lead, and no proof.
+
+One stop is enough. A run has about 250 round trips, so its 99th percentile is the third longest, and seven or eight pings are under way at any moment. A stop of 100 ms delays most of them.
+
+| design | why the bound was still missed |
+|---|---|
+| [Inferring the line from users' traffic](bugs/first_seconds_of_a_crowd_fill_a_slow_line.md), in seven forms | Each missed on some line, or slowed ample lines by a quarter to a half. |
+| Trains, with room for rising arrivals and slower starts | The downlinks stay nearly empty. Three of ten held on 8 cores, where relays waited for the crowd's processes. |
+| Short slices for relays, on 16 cores | They win a core from other programs, but not from the host. Six of ten held. |
+
+**What separates it from the floor** is thus 30 to 45 ms of our own, from six rests between turns and six modems, and the host's stops, which the promise excepts. Shorter rests would widen the margin by perhaps 10 ms, at a
+price in relays' processor time. That would have saved three of the eight failed runs at most. The next step is ten runs on a machine that withholds nothing, with that condition fixed beforehand.
 
 ## A trap for large simulations
 
