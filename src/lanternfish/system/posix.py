@@ -45,6 +45,7 @@ _F_OFD_SETLK, _F_OFD_GETLK = (37, 36) if sys.platform == "linux" else (90, 92)
 _LIST_OF_LOCKS = Path("/proc/locks")
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 _RUSAGE_INFO_V0 = 0
 _RUSAGE_INFO_V0_FOOTPRINT = struct.Struct("=72xQ16x")  # `ri_phys_footprint` in `struct rusage_info_v0`.
 # The format and the fields of `struct flock`.
@@ -524,7 +525,7 @@ def show_error_dialog(message: str) -> None:
 
 
 def configure_encoding_and_limits() -> None:
-    """Makes Python decode file names as UTF-8, and raises the limit on open files on macOS.
+    """Makes Python decode file names as UTF-8, and adjusts the system's limits on open files and heaps.
 
     If the locale gives file names another encoding, this restarts the process with the same arguments and
     does not return. Every command therefore calls it before doing anything else.
@@ -536,6 +537,9 @@ def configure_encoding_and_limits() -> None:
     if sys.platform == "darwin":
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(MIN_OPEN_FILE_LIMIT, hard)), hard))
+    elif sys.platform == "linux" and hasattr(_LIBC, "mallopt"):
+        # Each thread would keep a heap of its own at its highest size, which costs a busy seeder 11 MiB.
+        _LIBC.mallopt(_M_ARENA_MAX, 1)
 
 
 def return_large_buffers_at_once() -> None:

@@ -14,6 +14,9 @@ from lanternfish.transport.sender import Sender
 from lanternfish.wire.buffers import copy_part
 from lanternfish.wire.sizes import CHUNK_SIZE
 
+# A part of a parcel is copied in short runs, so that a slow connection frees what it has sent.
+MAX_COPIED_RUN_CHUNKS = 12
+
 _INDEX_BYTES = tuple(index.to_bytes() for index in range(CHUNKS_IN_PARCEL))
 
 
@@ -41,10 +44,11 @@ def cut_runs(number: int, packed_chunks: int, content: bytes, chunks: int, first
     """Returns the runs of a bitset of chunks. Only a run of the whole content keeps that in memory."""
     runs = []
     for start, count in bits.set_bit_runs(chunks):
-        at = (start - first) * CHUNK_SIZE
-        runs.append(
-            ChunkRun(number, packed_chunks, content[at : at + count * CHUNK_SIZE], start, start + count)
-        )
+        step = count if count * CHUNK_SIZE >= len(content) else MAX_COPIED_RUN_CHUNKS
+        for index in range(start, start + count, step):
+            end = min(index + step, start + count)
+            part = content[(index - first) * CHUNK_SIZE : (end - first) * CHUNK_SIZE]
+            runs.append(ChunkRun(number, packed_chunks, part, index, end))
     return runs
 
 
