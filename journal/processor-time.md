@@ -48,5 +48,17 @@ We added up the loop's processor time by step, on a third of `peak` and six core
 | A home relay: 55-75 us a cell on that machine | 16-18, for a bare forwarder in C | A turn has nine cells, and starts with cold caches. The kernel takes 23%, `cryptography` 12%, and Python's objects and interpreter 41%, in which no function exceeds 8%. Longer turns would spend the third promise's margin. [Slots in place of objects](cell-plane.md) remain the next step. |
 | A slow reader: 130 s/GB, or 275 if it seeds | about 13, a fast reader's cost | Waking, and its two ticks of ten a second. A seeding reader could rest for longer too, if its pacing made up for the rest. |
 | `sprint` and `fan-out` | 600 Mbit/s; 1,800 for one seeder | Unchanged: see [Fast lines](fast-lines.md#what-still-separates-each-figure-from-its-roofline). |
-| The largest client: 150 MiB | 47 after its imports | Not traced. On `peak` it is probably the public seeder, which keeps a copy of every chunk in flight, and up to 96 more for each slow connection. |
+| The largest client: about 128 MiB | 47 after its imports | See [below](#the-largest-client). Chunks that are read ahead take about 24 MiB, copies of those in flight 15, the cache of parcels 12, and 270 connections' objects 15. |
 | A full relay's uplink | 100% | The margin takes 0.5%, and pauses about 1% by design. |
+
+## The largest client
+
+We ran `peak`'s public seeder alone, with 50 readers and eight relays, for 70 to 95 s under the judge. It had 250 to 290 connections, and came to the same size as on `peak`. Each row is one run, and adds to the one above.
+
+| | MiB |
+|---|---|
+| before, with a thread that counted its objects, which takes a few MiB itself | 149 |
+| chunks that are read ahead are copied in runs of 12, and not 96, so that they are freed as they go | 139 |
+| one heap for all threads. Each collection's reading thread had kept its own, of 4 to 9 MiB | **128.3** |
+
+Neither changes a datagram. The whole of `peak` was not run again. Reading half as far ahead would save about 7 MiB more, but 270 connections share a cache of 48 parcels, so nearly every further read would hash a whole piece.

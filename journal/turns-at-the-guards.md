@@ -96,12 +96,57 @@ would have had under 8 chunks a second. Those that had waited had three. The lea
 
 The last two rows also have [cheaper cells](waste.md#no-onion-layer-for-the-guard).
 
+## The smallest downloads
+
+Their median was 10.5 s in the simulator. The 6 s that we compared it with was the seeders' line. Under the judge, fc2e646a takes 8.2 to 8.5 s, with a p95 of about 40.
+
+A trace showed two causes. **Three round trips went on learning the size:** one connection, then five more circuits, then their first requests. And on full relays **a connection gets about 8 chunks a second** whatever it asks for,
+so six need 3.7 s for 200 kB. We had blamed only the first.
+
+A seeder's descriptor now says among how many handshakes a small collection should be divided: one for each 16 chunks, from 2 to 12. A reader in line pays a parcel of its allowance, and asks for a share of the piece in each.
+Only the manifest excuses it from a turn, so a lie wastes eleven circuits and jumps no line. A collection of a few kB now opens two connections, where it opened six.
+
+These branch from one simulated moment of `overload-sizes`, with 17 downloads of 200 kB arriving two and a half times as often as in that workload. Each row is one run.
+
+| | p50 / p95, s | chunks for everybody else, in thousands |
+|---|---|---|
+| before | 12.0 / over 12 | 26.9 |
+| shares in the handshakes after the manifest, on 7 or 10 connections, with no change to the protocol | 10.1 or 9.4 / 14 or more | 26.6 or 25.4 |
+| a flag in the descriptor, and six connections | 8.6 / 12.2 | 26.5 |
+| and a share in the very first handshake | 7.5 / 10.9 | 27.6 |
+| and three more connections, without shares | 7.7 / 8.6 | 26.4 |
+| nine shares | 6.8 / 7.5 | 27.0 |
+| **twelve shares, with a turn's thrift** | **6.3 / 6.9** | 26.7 |
+| twelve, as if the relays had room | 6.3 / 7.6 | 25.2 |
+| for comparison, six from the start, as if the link showed the size | 7.2 / 9.6 | 27.3 |
+
+Giving the larger downloads less weight was no option, because relays heed no weights at such rates.
+
+Under the judge, in seconds as p50 / p95. **None of these runs had a quiet machine:** they had three to seven cores of one whose load was over 100.
+
+| `overload-sizes` | 200 kB | its mean | 1.5 MB | 12 MB | 200 MB |
+|---|---|---|---|---|---|
+| fc2e646a, seed 7430 | 8.5 / 37.7 | 13.2 | 241 / 335 | 332 / 385 | 665 |
+| six shares | 8.9 / 11.1 | 9.2 | 125 / 174 | 287 / 348 | 565 |
+| twelve shares. Another network and a test suite starved its first minute | 8.7 / 43.5 | 18.2 | 156 / 210 | 340 / 396 | 580 |
+| fc2e646a, seed 7431, which was that other network | 8.2 / 43.0 | 14.7 | 216 / 307 | 354 / 412 | 634 |
+| twelve shares, stopped early and timed by its files | 8.2 / 15.1 | 9.5 | 122 / 186 | 341 / 386 | |
+
+So the median is now level with fc2e646a's, but not shown to be better. Three traced readers in the last network took 6.8 to 7.2 s. The old build's best are 0.5 s sooner, because it builds its circuits during the lookup,
+which every arrival would have to do.
+
+## Guards that all lie
+
+They held a download for 16 minutes. That limit cannot simply be lowered, since honest waits reach 12 minutes with 400 downloads, and everybody would then run at once.
+
+A waiting download now **probes** with one connection, and keeps its place meanwhile. If that gets 50 chunks a second, it runs freely for a turn. A probe costs the relays about 200 cells, so one for everybody after two minutes would add 2% to
+`overload` (reasoned). But the connection that fetched the manifest has already brought two classes of load, which no guard can forge. If they showed room, the probe comes after two minutes, and otherwise after five. In a simulated `overload`, 1 of 173 waiting readers chose two.
+
+The classes alone cannot decide, because honest guards may be the only full relays. Guards that also slow the probe still get their 16 minutes, but those could as well drop everything.
+
+A download in line now wakes once a second, and not ten times. That was 201 of its 247 timers in 20 s.
+
 ## What is left
 
-- **The smallest downloads' median is 4-5 s later,** though their p95 is halved. They open one connection, learn their size, and only then open five more.
-  We tried a flag for a small collection in the seeder's descriptor, which tells them after the lookup (`lab/experiments/small_flag.patch`). In the first 110 s of `overload-sizes`, seed 1, their median fell
-  from 10.5 s to 9.0 s, but all downloads together verified 2.5% less. The rest is the price of not building six circuits at once, which is what every arrival would have to do. So it is not in the product.
-- **Guards that all lie hold a download on roomy relays** for 16 minutes. The seeders' line held only downloads that had measured themselves slow.
-  A waiting download could probe the network, or read other relays' classes of load. We built neither, because every probe passes through those same guards, which could slow it or drop it. Three hostile guards
-  can stop a download for good in any case.
+- The median for 200 kB needs a pair of runs on a quiet machine.
 - Relays are 86-90% busy, and the floor needs all of them.
