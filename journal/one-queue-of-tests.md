@@ -55,3 +55,27 @@ thirds of the machine, five tests timed out. With a third taken, one needed 422 
 
 The tests that are not slow took 185 processor minutes with every core busy, where about 90 had been recorded. Each core of this machine is much
 slower when all are in use, so filling idle cores gains less than their number suggests.
+
+## Which tests can fail by chance
+
+**Simulated homes.** We ran 13 simulated tests twice, and compared each simulator's final agenda. Eight differed, because a home draws
+its keys from the system, and a catalogue's key decides which relays list it. With `os.urandom` seeded by the test's name, none
+differed, although the hash seeds and the temporary folders did. This finds no bug. It makes a failure repeatable, and `--draws=N` looks for more.
+
+**Real processes.** The 433 real-time tests of under 140 s ran once, eight at a time on four shared cores. Fifty browsers and the demo
+ran out of patience, when they took six times as long as usual. One test's socket path was too long for a longer temporary folder.
+The narrowest numeric bounds were then repeated:
+
+| Test | Measured | Limit |
+|---|---|---|
+| The siege, in MiB | 196.3 twice | 200 |
+| Its circuits that last | 5,355 twice | over 5,220 |
+| Searching a whole PDF, in MB | 10.5-11.5 in five runs | 13.1 |
+| Idle connections, in MiB | 16.8-18.2 in five | 24 |
+| Fifty browsers whose seeder dies, in MB | 27-30 in five | 41 |
+| Their longest wait for photos, in seconds | 9-12 in five | 30 |
+
+The siege hardly varies, but 500 more bytes for each link would fail it.
+
+**Not done.** More workers than cores would shorten the run, at the price of the real-time tests' margins. The four scenes of
+`test_trouble.py` could share each seed's start by forking, which we estimate would save half a minute.
