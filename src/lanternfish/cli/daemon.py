@@ -95,6 +95,7 @@ def run_daemon(
     from lanternfish.client.client import Client
     from lanternfish.client.events import event_to_json
     from lanternfish.daemon.daemon_api import DaemonApi
+    from lanternfish.daemon.own_relay import OwnRelay
     from lanternfish.daemon.runner import NodeRunner
     from lanternfish.daemon.server import ApiServer
     from lanternfish.library.library import Library
@@ -113,6 +114,7 @@ def run_daemon(
         api = DaemonApi(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
         server = ApiServer(api, driver, common.home, client, page_port)
         process.enter_context(server.maintain_bookmark_file())
+        process.callback(OwnRelay(api, client).close)
         process.host.report("ready", **serve(server, client))
         process.show = no_op_callback
         client.listeners.append(

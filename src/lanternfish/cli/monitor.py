@@ -57,7 +57,8 @@ def monitor(common: CommonOptions) -> None:
 
 
 def _watched_status(common: CommonOptions) -> dict[str, Any] | None:
-    by_role = {one.get("role"): one for one in running_command_statuses(common.home)}
+    homes = common.home.of_own_relay, common.home
+    by_role = {one.get("role"): one for home in homes for one in running_command_statuses(home)}
     directory = by_role.get("directory", {})
     return by_role.get("relay") or (directory if "census" in directory else None)
 
@@ -126,6 +127,8 @@ def _state(status: dict[str, Any]) -> str:
     registration = status["registration"]
     if status["month"]["spent"]:
         return "resting until the quota renews"
+    if status.get("resting") == "hours":
+        return "resting until its hours begin"
     if status["draining"]:
         return "leaving"
     if registration.get("outbound_only") and not registration["waiting"]:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import signal
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -121,6 +122,14 @@ class NodeProcess(contextlib.ExitStack):
         self._listen(node, answer)
         note_that_node_has_started()
         self.driver.run(node)
+
+    def stop_when_stdin_closes(self) -> None:
+        def wait() -> None:
+            while os.read(0, 1):
+                pass
+            self.driver.call_soon_threadsafe(lambda now: self.signalled or self._interrupt(now))
+
+        threading.Thread(target=wait, name="stdin", daemon=True).start()
 
     def _interrupt(self, now: float) -> None:
         first, self.signalled = not self.signalled, True

@@ -5,6 +5,9 @@ gives away the address behind every hidden link that the home serves or once ser
 issued or seeded decides which, and leaves an empty file, `seeds-public` or `seeds-hidden`. Its name survives
 damage to the database, and needs no room on a full disk. Until then, a request keeps out the other kind only
 for as long as it lasts.
+
+A relay's address is listed, and anybody can load it and see whether a hidden seeder slows down. So a home
+that has seeded hidden runs no relay, and one that runs a relay does not seed hidden.
 """
 
 import contextlib
@@ -34,11 +37,19 @@ class MirrorRole(NamedTuple):
     link: str
 
 
-SeedingRole = SeederVisibility | Literal["catalogue"] | MirrorRole
+SeedingRole = SeederVisibility | Literal["catalogue", "relay"] | MirrorRole
 
 MIXED_PUBLIC_AND_HIDDEN_MESSAGE = (
     "This home is for {} shares. It cannot have both kinds, because a public share would give away the"
     " address of a hidden one, past or present. Keep the two apart with --home, best on another machine"
+)
+RELAY_IN_HIDDEN_HOME_MESSAGE = (
+    "This home shares without showing its address, or has done so. A relay's address is public, and could"
+    " give away who shared those files. Run the relay on another internet connection."
+)
+HIDDEN_BESIDE_RELAY_MESSAGE = (
+    "This home runs a relay, whose public address could give away who shares these files. Stop the relay"
+    " first, in the page's Settings if it was started there, or share publicly."
 )
 
 
@@ -83,7 +94,9 @@ class SeedingRoles:
                         self._key_lock.enter_context(self._home.lock_role(role))
                     self._claims[role] += 1
                 claims.callback(partial(self._release, role))
-                if role != "catalogue" and not isinstance(role, MirrorRole):
+                if role == "relay":
+                    self.refuse_relay_beside_hidden_seeding()
+                elif role != "catalogue" and not isinstance(role, MirrorRole):
                     self._require_kind_of_home(role, tentatively)
             return claims.pop_all().close
 
@@ -95,6 +108,22 @@ class SeedingRoles:
 
     def is_claimed_in_home(self, role: SeedingRole) -> bool:
         return any(one._claims[role] > 0 for one in [*self.all_in_home])
+
+    def refuse_relay_beside_hidden_seeding(self) -> None:
+        """A request that has served nothing yet counts too, and so does the setting to seed downloads."""
+        if kind := kind_of_home(self._home):
+            is_hidden = kind == "hidden"
+        else:
+            choices = self._read_choices()
+            wanted = (seeder_visibility_of(one.request) for one in choices.transfers.values())
+            is_hidden = self.is_claimed_in_home("hidden") or "hidden" in (
+                *wanted,
+                _visibility_so_far(choices),
+            )
+            if not is_hidden and choices.current_settings.seed and not choices.current_settings.public:
+                raise Refused("A relay could give away what you seed. Turn off seeding in Settings first.")
+        if is_hidden:
+            raise Refused(RELAY_IN_HIDDEN_HOME_MESSAGE)
 
     def _release(self, role: SeedingRole) -> None:
         with self._changing:
@@ -110,6 +139,8 @@ class SeedingRoles:
             raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other))
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
         if not kind_of_home(self._home):
+            if wanted == "hidden" and (self.is_claimed_in_home("relay") or self._home.runs_relay()):
+                raise Refused(HIDDEN_BESIDE_RELAY_MESSAGE)
             kind = _visibility_so_far(choices := self._read_choices())
             for id, transfer in choices.transfers.items() if kind is None else ():
                 if seeder_visibility_of(transfer.request) == other:

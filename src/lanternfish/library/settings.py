@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 from lanternfish.library.library import Library
 from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import ChangeSettings, DownloadRequest
+from lanternfish.library.roles import HIDDEN_BESIDE_RELAY_MESSAGE
 from lanternfish.library.rounds import with_every_request
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.runtime.errors import Refused
@@ -38,6 +39,8 @@ def apply_settings_change(library: Library, request: ChangeSettings) -> None:
         with errors_as_refusals(), library.database.transaction() as draft:
             old = draft.current_settings
             draft.settings[SINGLE_ROW_KEY] = new = replace(old, **changes)
+            if request.seed is True and not new.public and library.home.runs_relay():
+                raise Refused(HIDDEN_BESIDE_RELAY_MESSAGE)
             for id, transfer in draft.transfers.items() if False in (request.seed, request.public) else ():
                 if isinstance(transfer.request, DownloadRequest):
                     draft.transfers[id] = with_every_request(partial(_as_allowed_by, request), transfer)

@@ -63,6 +63,7 @@ LABELLED_GAUGES = {
 }
 PROMETHEUS_COUNTERS = {
     "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
+    "carried_bytes": ("carried_bytes", "Bytes carried on circuits, without the relay's own upkeep."),
     "received_datagrams": ("datagrams.received", "Datagrams received, junk included."),
     "circuits_admitted": ("circuits_admitted", "Circuits accepted."),
     "paused_seconds": ("pauses.total_s", "Time spent in pauses of 10 ms or more."),

@@ -9,7 +9,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host, budget
-from lanternfish.link import CellKind, Link, Links
+from lanternfish.link import CELL_WIRE_BYTES, CellKind, Link, Links
 from lanternfish.onion import LastHopService
 from lanternfish.onion.handshake import HOPS_AFTER_GUARD, HopHandshake, HopVerdict
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT
@@ -65,6 +65,7 @@ class CircuitTable:
         self._unknown_circuits = UnknownCircuitResponder(links)
         self._refusals = Refusals(host, links, directory_client)
         self._admitted = 0
+        self._cells_of_closed_hops = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
         self._drainer = host.timer(self._close_some)
@@ -101,7 +102,9 @@ class CircuitTable:
         self._admission.shrink_to_memory_limit(now)
 
     def status(self) -> dict[str, Any]:
+        cells = self._cells_of_closed_hops + sum(hop.carried_cells for hop in self._admission.hops)
         return {
+            "carried_bytes": cells * CELL_WIRE_BYTES,
             "circuits": self.circuit_count,
             "circuits_admitted": self._admitted,
             "circuits_refused": dict(self._refused),
@@ -121,6 +124,7 @@ class CircuitTable:
         return self.links.is_relay(link.address)
 
     def forget(self, hop: Hop) -> None:
+        self._cells_of_closed_hops += hop.carried_cells
         self._admission.remove(hop)
 
     def _on_unknown_circuit(

@@ -111,6 +111,10 @@ class Hop:
         self._is_open_guard = False
         link.circuits[circuit_id] = self
 
+    @property
+    def carried_cells(self) -> int:
+        return self._cells
+
     def charge_to(self, user: Hashable) -> None:
         """Names the user whose circuit this is, so that the uplink can rank that user's bursts last."""
         self._flow_queue.user = user

@@ -15,6 +15,8 @@ exclusions.key              encrypts the record that is kept beside the home (`l
 exclusions.place            where that record was last kept
 exclusions.trusted          exists from a restore for which that record vouched, until a daemon starts
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
+volunteer.json              the terms of the relay that the daemon runs, while its owner volunteers one
+volunteer/                  that relay's own home
 ROLE-usage.db*              the traffic in each month, and room for its total on a full disk
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
 daemon.log                  what the daemon has said since `open` last started it
@@ -56,6 +58,7 @@ HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conv
 FIRST_FORMAT_WITH_LIBRARY = 2
 FORMAT_THAT_SUBSCRIBED_BY_CITING = 4  # In release 0.2.0, opening a lasting link subscribed to its catalogue.
 NETWORK_FILE_NAME = "network.toml"
+VOLUNTEER_FILE_NAME = "volunteer.json"
 BANS_FILE_NAME = "bans.txt"
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
@@ -67,7 +70,7 @@ _OWN_ENTRY = re.compile(
         (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays|-guards)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
         | exclusions\.(place|trusted) | stamp\.spare\d | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
-        | bans\.txt | fixity(\.log|\.order)? | disk-[0-9a-f]+
+        | bans\.txt | fixity(\.log|\.order)? | disk-[0-9a-f]+ | volunteer(\.json)?
         | hashes | previews | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
     re.VERBOSE,
@@ -154,6 +157,15 @@ class Home:
     def has_had_a_user(self) -> bool:
         """Whether anything but a relay or a directory has kept records here."""
         return any((self.path / name).exists() for name in ("user.db", "library.db"))
+
+    @property
+    def of_own_relay(self) -> "Home":
+        return Home(self.path / "volunteer")
+
+    def runs_relay(self) -> bool:
+        """Whether a relay is running for this home, or will be once its daemon is."""
+        is_wanted = (self.path / VOLUNTEER_FILE_NAME).exists()
+        return is_wanted or self.is_role_locked("relay") or self.of_own_relay.is_role_locked("relay")
 
     def open_saved_state(self, role: str) -> SavedState:
         return SavedState(self.ensure_folder() / f"{role}.db")

@@ -2,10 +2,10 @@
 
 import { call, useAction, useQuery } from "./api.js";
 import { html, useEffect, useRef, useState } from "./vendor/preact.js";
+import { Volunteering } from "./volunteer.js";
 import { Check, DefinitionList, Dialog, Field, FolderPicker } from "./widgets.js";
-import { t } from "./words.js";
+import { BYTES_PER_MEGABIT, parseNumber, t } from "./words.js";
 
-const BYTES_PER_MEGABIT = 125_000;
 const TYPING_PAUSE_MS = 700;
 const MAX_LIMIT = 1_000_000; // In the unit of its field.
 const LIMITS = [
@@ -68,6 +68,7 @@ export function SettingsPage({ node }) {
         ${option("at_login")}
         <div class="actions"><button onClick=${act(async () => setBookmark((await call("bookmark")).url))}>${t("bookmark.button")}</button></div>
       </section>
+      <${Volunteering} />
       ${node.network.name && html`<${DefinitionList} facts=${[[t("settings.network"), node.network.name]]} />`}
     </div>
     ${picking && html`
@@ -80,13 +81,6 @@ export function SettingsPage({ node }) {
       <//>`}`;
 }
 
-// Reads a number with a decimal point or comma. Returns null for no text, and NaN for a comma that may set off thousands.
-function parseLimit(typed) {
-  const text = typed.normalize("NFKC").trim();
-  if (!text) return null;
-  return /^\d*[.,]?\d*$/.test(text) && !/^[1-9]\d{0,2},\d{3}$/.test(text) ? Number(text.replace(",", ".")) : NaN;
-}
-
 // A field for a limit, which is saved when typing pauses, and when the user leaves the field or the page. An
 // empty field lifts the limit, so a pause does not save that.
 function Limit({ onEdit, onSave, min, hint, ...attributes }) {
@@ -97,7 +91,7 @@ function Limit({ onEdit, onSave, min, hint, ...attributes }) {
     const field = pending.current;
     if (!field) return;
     pending.current = null;
-    const number = parseLimit(field.value);
+    const number = parseNumber(field.value);
     const isValid = number === null || (number >= min && number <= MAX_LIMIT);
     setComplaint(isValid ? "" : t("settings.badLimit", { min, max: String(MAX_LIMIT) }));
     if (isValid) onSave(number);

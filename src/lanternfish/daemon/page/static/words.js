@@ -11,6 +11,8 @@ const PLURALS = new Intl.PluralRules(LANGUAGE);
 const NUMBERS = new Intl.NumberFormat(LOCALE);
 const LANGUAGES = new Intl.DisplayNames(LOCALE, { type: "language" });
 
+export const BYTES_PER_MEGABIT = 125_000;
+
 const lookUp = (key) => key.split(".").reduce((part, name) => part?.[name], TEXT);
 export const has = (key) => lookUp(key) !== undefined;
 
@@ -31,6 +33,13 @@ export function size(bytes) {
 export function duration(seconds) {
   const [unit, length] = [["day", 86400], ["hour", 3600], ["minute", 60]].find(([, one]) => seconds >= 2 * one) ?? ["second", 1];
   return Math.max(1, Math.round(seconds / length)).toLocaleString(LOCALE, { style: "unit", unit, unitDisplay: "long" });
+}
+
+// Reads a number with a decimal point or comma. Returns null for no text, and NaN for a comma that may set off thousands.
+export function parseNumber(typed) {
+  const text = typed.normalize("NFKC").trim();
+  if (!text) return null;
+  return /^\d*[.,]?\d*$/.test(text) && !/^[1-9]\d{0,2},\d{3}$/.test(text) ? Number(text.replace(",", ".")) : NaN;
 }
 
 export function languageName(code) {
