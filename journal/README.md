@@ -196,6 +196,7 @@ If you read only a few entries, read these five:
 | [The arguments that a bug cannot be fixed](arguments-reviewed.md) | Which assumption does each rest on, and what would escaping it cost? |
 | [Companions](companions.md) | Where do the descriptions of 100,000 single files go, so that they can be searched and taken down? |
 | [Volunteering in one step](volunteering.md) | Who runs the page's relay, and what keeps it apart from hidden seeding? |
+| [Languages](languages.md) | How does the page speak other languages, and write from right to left? |
 | [Previews](previews.md) | How does a 50 MB map become legible within 20 s at 512 kbit/s? |
 | [Addresses at a gateway](gateway-addresses.md) | How is a page at a gateway cited, and how is a feed made without remembering anything? |
 | [Banning relays](banning-relays.md) | How do founders remove a relay, so that no one of them can do it alone? |

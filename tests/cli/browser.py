@@ -81,10 +81,10 @@ def chromium(*options):
 
 
 @contextlib.contextmanager
-def browser_window(name):
+def browser_window(name, locale=None):
     if name == "chromium":
         with chromium() as browser:
-            yield browser.new_context()
+            yield browser.new_context(locale=locale)
         return
     program = shutil.which("firefox-esr") or shutil.which("firefox") or pytest.skip("no Firefox on the PATH")
     with playwright_driver() as playwright:
@@ -92,14 +92,14 @@ def browser_window(name):
             channel="moz-firefox", executable_path=program, firefox_user_prefs=FIREFOX_PREFERENCES
         )
         with contextlib.closing(browser):
-            yield browser.new_context()
+            yield browser.new_context(locale=locale)
 
 
 @contextlib.contextmanager
-def watched_tab(browser=None):
+def watched_tab(browser=None, locale=None):
     """Yields a tab, and fails on any script error, dialog, policy violation or request to another site."""
     surprises = []
-    with browser_window(browser or os.environ.get("PAGE_BROWSER", "chromium")) as window:
+    with browser_window(browser or os.environ.get("PAGE_BROWSER", "chromium"), locale) as window:
         page = window.new_page()
         page.set_default_timeout(TIMEOUT_MS)
         expect.set_options(TIMEOUT_MS)

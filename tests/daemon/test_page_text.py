@@ -1,8 +1,13 @@
-"""All of the page's text is in en.json, and that file holds nothing else."""
+"""All of the page's text is in en.json, that file holds nothing else, and each translation matches it."""
 
 import json
 import re
 from importlib import resources
+
+import pytest
+
+from lanternfish.daemon.api import decode_request
+from lanternfish.library.requests import ChangeSettings
 
 STATIC = resources.files("lanternfish.daemon.page") / "static"
 SCRIPTS = {file.name: file.read_text("utf-8") for file in STATIC.iterdir() if file.name.endswith(".js")}
@@ -23,6 +28,40 @@ def test_every_text_that_is_asked_for_exists():
 def test_every_text_is_used():
     computed = tuple(re.findall(r"\bt\(`([a-z]+\.)\$", SOURCE))  # such as t(`state.${name}`)
     assert {key for key in KEYS - LITERAL_KEYS if not key.startswith(computed)} == set()
+
+
+PLURAL_FORMS = dict.fromkeys(["en", "es", "fr", "pt"], ("one", "other")) | {
+    "ar": ("zero", "one", "two", "few", "many", "other")
+}
+
+
+def texts_in(language):
+    groups = json.loads((STATIC / f"{language}.json").read_text("utf-8"))
+    return {f"{group}.{name}": text for group, texts in groups.items() for name, text in texts.items()}
+
+
+def test_every_language_is_offered_and_can_be_chosen():
+    files = {file.name.removesuffix(".json") for file in STATIC.iterdir() if file.name.endswith(".json")}
+    assert files == {*re.findall(r"(?m)^  ([\w-]+): \{ name: ", SCRIPTS["words.js"])} == {*PLURAL_FORMS}
+    assert {decode_request(ChangeSettings, {"language": one}).language for one in files} == files
+
+
+@pytest.mark.parametrize("language", PLURAL_FORMS)
+def test_a_language_has_every_text_plural_form_and_placeholder(language):
+    texts, sources = texts_in(language), {}
+    for key, text in texts_in("en").items():
+        if key.endswith("_other"):
+            sources |= {key.removesuffix("other") + form: text for form in PLURAL_FORMS[language]}
+        elif not key.endswith("_one"):
+            sources[key] = text
+    assert {key for key, text in texts.items() if text.strip()} == sources.keys()
+
+    def is_wrong(key):
+        spelt_out = {"{{count}}"} if key.endswith(("_zero", "_one", "_two")) else set()
+        found, wanted = ({*re.findall(r"{+\w*}*|}", one[key])} | spelt_out for one in (texts, sources))
+        return found != wanted or not all(re.fullmatch(r"{{\w+}}", one) for one in found)
+
+    assert [*filter(is_wrong, texts)] == []
 
 
 def test_no_script_holds_words_of_its_own():

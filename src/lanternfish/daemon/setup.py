@@ -47,6 +47,7 @@ class SetupService:
             "folder": self._folder if "folder" in self._fixed else stored.folder or self._folder,
             "seed": stored.seed,
             "public": stored.public,
+            "language": stored.language,
             "unconfirmed": self._client.is_unconfirmed,
         }
 
@@ -64,6 +65,7 @@ class SetupService:
             "seed": stored.seed,
             "public": stored.public,
             "at_login": at_login,
+            "language": stored.language,
             "fixed": self._fixed,
         }
 

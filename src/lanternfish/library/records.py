@@ -427,6 +427,7 @@ class Settings(StoredRecord, frozen=True):
     # the machine then contacts the network at every login, without being asked. Turn it on for a machine that
     # should keep seeding (journal/bugs/second_home_cancels_start_at_login.md).
     at_login: bool = False
+    language: str | None = None  # That of the page, which otherwise follows the browser.
     # The digest of the joined network, and the federation's name from the first invitation to it.
     invited_by: tuple[bytes, str] | None = None
     network_move: int = 0  # Format 3 counted each `join --leave-network`. See `earlier_homes.py`.

@@ -362,6 +362,7 @@ class ChangeSettings(Request, tag="configure", frozen=True):
     """Changes the settings whose fields are set. A limit of None means unlimited."""
 
     folder: str | msgspec.UnsetType = msgspec.UNSET
+    language: Literal["en", "es", "fr", "pt", "ar"] | msgspec.UnsetType | None = msgspec.UNSET
     download_limit: BytesPerSecond | msgspec.UnsetType | None = msgspec.UNSET
     upload_limit: BytesPerSecond | msgspec.UnsetType | None = msgspec.UNSET
     monthly_limit: BytesPerMonth | msgspec.UnsetType | None = msgspec.UNSET

@@ -6,7 +6,7 @@ import { fetchBytes, Fetching, fetchLibraries } from "./fetching.js";
 import { keepPlace, placeIn } from "./navigation.js";
 import { html, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
-import { LANGUAGE, size, t } from "./words.js";
+import { LANGUAGE, plainDigits, size, t } from "./words.js";
 
 const MAX_PDF_BYTES = 1_000_000_000; // PDF.js reserves memory for the whole file. A larger one must be downloaded.
 const LIBRARIES = ["vendor/pdf.js", "vendor/pdf.worker.js", "sandboxed/ranges.js"];
@@ -77,7 +77,7 @@ function Book({ link, file, address, failure, waiting, onClose, provesEveryNumbe
   }, []);
   function goToTyped(event) {
     event.preventDefault();
-    const number = Number(typed?.normalize("NFKC").replace(/[\s,.'’](?=\d{3})/g, "")); // Thousands may be set apart.
+    const number = Number(plainDigits(typed ?? "").replace(/[\s,.'’\u066c](?=\d{3})/g, "")); // Thousands may be set apart.
     if (number) command({ go: number });
     setTyped(null);
     if (event.type === "submit") focusDocument();

@@ -17,7 +17,7 @@ let ending = null; // Why the tab has ended, as a sentence.
 // Replaces the page with a sentence, at an address that exists only inside the browser.
 function leaveAddress(sentence) {
   const notice = document.implementation.createHTMLDocument(t("app.name"));
-  notice.documentElement.lang = LANGUAGE;
+  Object.assign(notice.documentElement, { lang: LANGUAGE, dir: document.dir });
   notice.head.append(Object.assign(notice.createElement("meta"), { name: "color-scheme", content: "light dark" }));
   notice.body.append(Object.assign(notice.createElement("p"), { role: "alert", textContent: sentence }));
   location.replace(URL.createObjectURL(new Blob([notice.documentElement.outerHTML], { type: "text/html;charset=utf-8" })));

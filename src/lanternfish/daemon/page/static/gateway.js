@@ -5,15 +5,16 @@ import { POLL_MS, useQuery } from "./api.js";
 import { Cite, citing } from "./cite.js";
 import { Contents, Description, useLook } from "./collection.js";
 import { keepFocusNearby } from "./focus.js";
+import { LanguageSwitch } from "./languages.js";
 import { LibraryPage } from "./library.js";
 import { routeTo } from "./links.js";
 import { currentRoute, open, placeIn, routesOfThisTab, updateRoute, watchRoute } from "./navigation.js";
 import { NowPlaying } from "./recording.js";
 import { html, render, useEffect, useLayoutEffect, useState } from "./vendor/preact.js";
 import { Busy, Notice } from "./widgets.js";
-import { filesAndSize, has, joinWithDots, LANGUAGE, nameOf, t, waitingFor } from "./words.js";
+import { filesAndSize, has, joinWithDots, LANGUAGE, nameOf, speak, t, waitingFor } from "./words.js";
 
-const useTitle = (...names) => useLayoutEffect(() => void (document.title = joinWithDots(...names, t("gateway.name"))), names);
+const useTitle = (...names) => useLayoutEffect(() => void (document.title = joinWithDots(...names, t("gateway.name"))), [...names, LANGUAGE]);
 
 // Resolves the address again and again, for as long as `isNeeded`. Returns why it leads nowhere.
 function useResolving(isNeeded, onRoute) {
@@ -79,6 +80,24 @@ function CollectionPage({ here }) {
       : !error && html`<${Busy}>${t("collection.fetching")} ${waiting && waiting.stage !== "transfer" && waitingFor(waiting)}<//>`}`;
 }
 
+// A gateway remembers nothing of its visitors, so the browser keeps a chosen language.
+function withStorage(use) {
+  try {
+    return use(localStorage);
+  } catch {
+    return null; // The browser forbids storage, so the choice lasts until a reload.
+  }
+}
+
+let chosenLanguage = withStorage((storage) => storage.getItem("language"));
+
+async function chooseLanguage(language) {
+  await speak(language);
+  chosenLanguage = language;
+  withStorage((storage) => (language ? storage.setItem("language", language) : storage.removeItem("language")));
+  draw();
+}
+
 function App({ here }) {
   const { result: catalogues, error } = useQuery("catalogues");
   const Page = { collection: CollectionPage, address: AddressPage }[here.page] ?? GatewayLibrary;
@@ -94,13 +113,16 @@ function App({ here }) {
       <div id="warnings" role="alert">${error && Page === GatewayLibrary && html`<${Notice} bad>${error}<//>`}</div>
       ${catalogues?.length === 0 ? html`<p>${t("gateway.empty")}</p>` : html`<${Page} key=${here.link} here=${here} catalogues=${catalogues} />`}
     </main>
-    <footer><p>${t("gateway.about")}</p></footer>
+    <footer>
+      <p>${t("gateway.about")}</p>
+      <${LanguageSwitch} chosen=${chosenLanguage} onChoose=${chooseLanguage} />
+    </footer>
     <${NowPlaying} />`;
 }
 
 const draw = () => render(html`<${App} here=${currentRoute()} />`, document.body);
 
-document.documentElement.lang = LANGUAGE;
+await speak(chosenLanguage);
 keepFocusNearby();
 const routes = routesOfThisTab();
 watchRoute({ routes }, draw);

@@ -3,11 +3,11 @@
 import { call, useAction, useQuery } from "./api.js";
 import { html } from "./vendor/preact.js";
 import { DefinitionList, Notice } from "./widgets.js";
-import { date, joinWithDots, size, t } from "./words.js";
+import { date, isolate, joinWithDots, size, t } from "./words.js";
 
 const describeTransfer = ({ kind, paths, seeds, disk, stopped }) =>
   joinWithDots(
-    `${t(`kind.${kind}`)}: ${paths.join(", ")}`,
+    `${t(`kind.${kind}`)}: ${paths.map(isolate).join(", ")}`,
     seeds && t(`home.${seeds}`),
     disk && t("home.within", { size: size(disk) }),
     stopped && t(`home.${stopped}`),

@@ -1,10 +1,11 @@
 // The application's shell: the header, the warnings, and the routing to the current page.
 
-import { useQuery } from "./api.js";
+import { call, useQuery } from "./api.js";
 import { CollectionPage } from "./collection.js";
 import { connect } from "./connection.js";
 import { keepFocusNearby } from "./focus.js";
 import { UnconfirmedHome } from "./home.js";
+import { LanguageSwitch } from "./languages.js";
 import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
 import { currentRoute, open, watchRoute } from "./navigation.js";
@@ -12,9 +13,9 @@ import { adoptDraft, PublishPage, SharePage } from "./publish.js";
 import { NowPlaying } from "./recording.js";
 import { SettingsPage } from "./settings.js";
 import { TransfersPage } from "./transfers.js";
-import { html, render } from "./vendor/preact.js";
+import { html, render, useLayoutEffect, useState } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
-import { date, LANGUAGE, sentence, size, t } from "./words.js";
+import { date, sentence, size, speak, t } from "./words.js";
 
 const TABS = ["library", "transfers", "publish", "settings"];
 const PAGES = {
@@ -38,8 +39,16 @@ function MonthlyLimit({ used_bytes, limit_bytes, isInSettings }) {
     <//>`;
 }
 
+// The daemon remembers the language, since the page has a new origin at each start. Returns false until the page is in it.
+function useLanguage(node) {
+  const [spoken, setSpoken] = useState(null);
+  useLayoutEffect(() => void (node && speak(node.language).finally(() => setSpoken({}))), [node?.language]);
+  return Boolean(spoken);
+}
+
 function App({ here, ending }) {
-  const { result: node, error = ending } = useQuery(!ending && "list", { limit: 0 });
+  const { result, error = ending } = useQuery(!ending && "list", { limit: 0 });
+  const node = useLanguage(result) ? result : undefined;
   const joined = node && node.network !== null;
   const Page = joined || here.page === "link" ? PAGES[here.page] : WelcomePage;
   const tab = (page) => html`
@@ -66,6 +75,7 @@ function App({ here, ending }) {
     <footer>
       ${joined && !error && !node.unconfirmed && html`<p>${node.relays === null ? t("app.connecting") : `${t("app.connected", { count: node.relays })} ${node.transport === "tcp" ? t("app.overTcp") : node.transport ? t("app.overUdp") : ""}`}</p>`}
       <p>${t("app.caution")}</p>
+      ${node && html`<${LanguageSwitch} chosen=${node.language} onChoose=${(language) => call("configure", { language })} />`}
     </footer>
     <${NowPlaying} />`;
 }
@@ -74,7 +84,7 @@ let ending;
 // The key makes an ended tab start afresh, with no player, no query and nothing that the user was looking at.
 const draw = () => render(html`<${App} key=${ending} here=${currentRoute()} ending=${ending} />`, document.body);
 
-document.documentElement.lang = LANGUAGE;
+await speak(null);
 keepFocusNearby();
 const greeting = await connect((why) => {
   ending = why;

@@ -11,7 +11,7 @@ import { isScan, Preview, Scan } from "./pictures.js";
 import { Recording, stopPlaying } from "./recording.js";
 import { html, useLayoutEffect, useMemo, useRef, useState } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
-import { decodeText, nameOf, size, t } from "./words.js";
+import { decodeText, isRightToLeft, nameOf, size, t } from "./words.js";
 
 const MAX_TEXT_BYTES = 1_000_000; // Only this many bytes of a text file are shown.
 const MAX_PRELOADED_BYTES = 2_000_000; // A larger photo is fetched only when it is asked for.
@@ -61,7 +61,7 @@ export function Viewer({ link, file, files, address, previewOf, isHere, waiting,
   }
   function onKeyDown({ key, altKey }) {
     if (key === "Escape") close();
-    if (file.media === "image" && !zoomed && !altKey && key in ARROW_KEY_STEPS) turn(ARROW_KEY_STEPS[key]);
+    if (file.media === "image" && !zoomed && !altKey && key in ARROW_KEY_STEPS) turn(ARROW_KEY_STEPS[key] * (isRightToLeft() ? -1 : 1));
   }
   const failure = html`<${Notice} bad><p>${t(waiting?.stage === "monthly limit" ? "viewer.limit" : "viewer.failed")}</p><button onClick=${() => setAttempt(attempt + 1)}>${t("common.retry")}</button><//>`;
   return html`
