@@ -125,7 +125,7 @@ def test_a_relay_moves_its_own_home_to_another_network_but_not_a_users(archivist
         assert relay.terminate() == 0
         return (person.home / "network.toml").read_text()
 
-    archivist.offer("notes", {"a": b"private"})
+    archivist.start("share", put(archivist.folder / "notes", {"a": b"notes"}), "--public").wait_for("sharing")
     archivist.close()
     ours = remembered_after_relay(reader)
     assert remembered_after_relay(archivist, "--network", other_network) == ours

@@ -127,7 +127,7 @@ class NodeProcess(contextlib.ExitStack):
         def wait() -> None:
             while os.read(0, 1):
                 pass
-            self.driver.call_soon_threadsafe(lambda now: self.signalled or self._interrupt(now))
+            self.driver.call_soon_threadsafe(lambda now: None if self.signalled else self._interrupt(now))
 
         threading.Thread(target=wait, name="stdin", daemon=True).start()
 
