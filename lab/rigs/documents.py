@@ -1,7 +1,10 @@
-"""A long PDF, for the tests and benchmarks of the page's reader."""
+"""A long PDF and a scanned sheet, for the tests and benchmarks of the page."""
 
+import io
 from itertools import accumulate
 from random import Random
+
+from PIL import Image, ImageDraw
 
 
 def book(pages: int, scan_bytes: int) -> bytes:
@@ -36,3 +39,18 @@ def document(objects: list[bytes]) -> bytes:
 
 def stream(entries: str, content: bytes) -> bytes:
     return b"<<%s/Length %d>>stream\n%s\nendstream" % (entries.encode(), len(content), content)
+
+
+def scan(seed: int, size: tuple[int, int] = (700, 500), kind: str = "TIFF", **options: object) -> bytes:
+    """A grainy sheet with lines and names, which compresses about as badly as a real map."""
+    random = Random(seed)
+    grain = Image.frombytes("L", size, random.randbytes(size[0] * size[1])).point(
+        lambda level: 205 + level // 8
+    )
+    draw = ImageDraw.Draw(sheet := grain.convert("RGB"))
+    for _ in range(size[0] * size[1] // 8000):
+        x, y = random.randrange(size[0]), random.randrange(size[1])
+        draw.line((x, y, x + random.randint(-200, 200), y + random.randint(-200, 200)), "brown", 2)
+        draw.text((x, y), "Harbour Street", "black", font_size=24)
+    sheet.save(file := io.BytesIO(), kind, **options)
+    return file.getvalue()

@@ -7,11 +7,11 @@ import pytest
 from PIL import Image
 from playwright.sync_api import expect
 
+from lab.rigs.documents import scan
 from lanternfish.api import Lanternfish
 from tests.cli.browser import button, click, look, page, picture, traffic, visit  # noqa: F401
 from tests.cli.conftest import salted
 from tests.cli.test_gateway import serve
-from tests.client.test_previews import scan
 from tests.store.rig import put
 
 # ruff: noqa: F811

@@ -4,13 +4,13 @@ import base64
 import io
 import shutil
 import sys
-from random import Random
 
 import pytest
-from PIL import Image, ImageDraw
+from PIL import Image
 
 from lab import MBIT, Weather
 from lab.rigs.daemon import SimulatedDaemon
+from lab.rigs.documents import scan
 from lab.world import World
 from lanternfish.archive import previews
 from lanternfish.archive.previews import SHAPES, make_previews
@@ -19,21 +19,6 @@ from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.manifest import ManifestFile
 from tests.model.describing import given_out
 from tests.store.rig import put
-
-
-def scan(seed, size=(700, 500), kind="TIFF", **options):
-    """A grainy sheet with lines and names, which compresses about as badly as a real map."""
-    random = Random(seed)
-    grain = Image.frombytes("L", size, random.randbytes(size[0] * size[1])).point(
-        lambda level: 205 + level // 8
-    )
-    draw = ImageDraw.Draw(sheet := grain.convert("RGB"))
-    for _ in range(size[0] * size[1] // 8000):
-        x, y = random.randrange(size[0]), random.randrange(size[1])
-        draw.line((x, y, x + random.randint(-200, 200), y + random.randint(-200, 200)), "brown", 2)
-        draw.text((x, y), "Harbour Street", "black", font_size=24)
-    sheet.save(file := io.BytesIO(), kind, **options)
-    return file.getvalue()
 
 
 def publish(owner, files, **terms):
