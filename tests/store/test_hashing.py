@@ -10,7 +10,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, merkle
-from lanternfish.store import hashers, source
+from lanternfish.store import LOCAL_DISK, LocalDisk, hashers, source
 from lanternfish.store.source import hash_pieces
 
 TAPE = Random(1).randbytes(40 * PIECE_SIZE + 7)
@@ -72,6 +72,16 @@ def test_helpers_do_the_hashing_and_end_when_idle(disk, pool, started, monkeypat
     monkeypatch.setattr(merkle, "hash_piece", None)
     assert hash_pieces(disk, Path("tape"), len(TAPE)) == HASHES
     assert len(started) == 2 and all(helper.wait(60) is not None for helper in started)
+
+
+@with_helpers
+@pytest.mark.parametrize("size", [4 * PIECE_SIZE, 9 * PIECE_SIZE + 1, len(TAPE)])
+def test_a_real_file_is_read_straight_into_the_helpers_memory(pool, disk, tmp_path, monkeypatch, size):
+    (path := tmp_path / "tape").write_bytes(TAPE[:size])
+    with pytest.raises(OSError, match="shrank"):
+        hash_pieces(LOCAL_DISK, path, size + 1)
+    monkeypatch.setattr(LocalDisk, "read", None)
+    assert hash_pieces(LOCAL_DISK, path, size) == hash_pieces(disk, path, size)
 
 
 @with_helpers

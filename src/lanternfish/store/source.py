@@ -5,8 +5,9 @@ from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import Protocol
 
+from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle
-from lanternfish.store.disk import Disk, EntryKind
+from lanternfish.store.disk import Disk, EntryKind, LocalDisk
 from lanternfish.store.hashers import HASHERS
 from lanternfish.store.retrying_reader import RetryingReader
 
@@ -92,7 +93,14 @@ def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
     """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
     if size <= PIECE_SIZE:
         return merkle.hash_piece(read_exactly(disk, path, 0, size), size) if size else b""
-    return HASHERS.hash_file(lambda at: read_exactly(disk, path, at, min(PIECE_SIZE, size - at)), size)
+
+    def read(at: int) -> bytes:
+        return read_exactly(disk, path, at, min(PIECE_SIZE, size - at))
+
+    def read_into(at: int, buffer: memoryview) -> bool:
+        return isinstance(disk, LocalDisk) and system.fill_from_file(path, at, buffer)
+
+    return HASHERS.hash_file(read, read_into, size)
 
 
 def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:

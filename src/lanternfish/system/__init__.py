@@ -116,6 +116,18 @@ def create_memory_file(size: int) -> int:
     return file
 
 
+def fill_from_file(path: Path, offset: int, buffer: memoryview) -> bool:
+    """Reads into a buffer without another copy, on Linux. Returns False unless that has filled it."""
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux":
+            file = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+            try:
+                return os.preadv(file, [buffer], offset) == len(buffer)
+            finally:
+                os.close(file)
+    return False
+
+
 def ensure_owner_only_file(path: Path) -> None:
     with contextlib.suppress(FileExistsError):
         create_owner_only_file(path)
