@@ -2,9 +2,10 @@
 
 import contextlib
 import errno
+import functools
 import sqlite3
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from lanternfish.manifest import PIECE_SIZE, shown
@@ -17,6 +18,9 @@ _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 # SQLite opens no database whose path is longer, once its symbolic links have been followed.
 _MAX_SQLITE_PATH_BYTES = 504
+# Opening a released ledger takes as long as hashing a piece, so a proof's neighbours are read with it.
+PROOFS_PER_PEEK = 32
+MAX_REMEMBERED_PEEKS = 64  # For all ledgers together. Beyond this, the least recently used are read again.
 
 
 class PieceLedger:
@@ -30,6 +34,7 @@ class PieceLedger:
         self._database: sqlite3.Connection | None = None
         self._closed = False
         self._released = False
+        self._release = object()  # It is new at each release, so that no earlier peek is used.
         # While the ledger is released, its proofs, if they cannot be read from the database's main file.
         self._unmerged: dict[int, bytes] = {}
 
@@ -64,7 +69,7 @@ class PieceLedger:
                 with self._transaction() as database:
                     self._unmerged = dict(database.execute("SELECT piece, CAST(proof AS BLOB) FROM pieces"))
                 self._disconnect()
-            self._released = True
+            self._released, self._release = True, object()
 
     def close(self) -> None:
         with self._lock:
@@ -77,8 +82,9 @@ class PieceLedger:
         If another command is writing at the same time, the worst outcome is a proof that fails verification.
         """
         try:
-            with contextlib.closing(self._disk.open_database_read_only(self._path)) as database:
-                return _proof(database, piece)
+            first = piece - piece % PROOFS_PER_PEEK
+            proofs = _peek_from(first, self._disk.open_database_read_only, self._path, self._release)
+            return proofs.get(piece) or b""
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if _is_damage(error) or not self._disk.stat(self._path):
                 return b""
@@ -159,6 +165,15 @@ class PieceLedger:
         if self._database:
             self._database.close()
             self._database = None
+
+
+@functools.lru_cache(maxsize=MAX_REMEMBERED_PEEKS)
+def _peek_from(
+    first: int, connect: Callable[[Path], sqlite3.Connection], path: Path, release: object
+) -> dict[int, bytes]:
+    with contextlib.closing(connect(path)) as database:
+        query = "SELECT piece, CAST(proof AS BLOB) FROM pieces WHERE piece >= ? AND piece < ?"
+        return dict(database.execute(query, [first, first + PROOFS_PER_PEEK]))
 
 
 def _proof(database: sqlite3.Connection, piece: int) -> bytes:
