@@ -5,7 +5,7 @@ being served at once, and is served again only after its list of files has been 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
@@ -61,6 +61,7 @@ class Seed:
         self._disk = ""  # Each disk has its own job queues, so that one which hangs stops no other's seeds.
         self._is_awaited = False  # Whether a reader has asked for the link before it was open.
         self._companions: TaskGroup | None = None
+        self._scanned = client.seeds.just_scanned.get(offer[:2])
         self._client = client
         self._host = client.host
         self.coroutine = client.host.spawn(self._run())
@@ -116,8 +117,6 @@ class Seed:
         self._disk = disk or await find_disk(self._host, root)
 
     async def _serve(self) -> None:
-        # Imported lazily, because loading this module would slow the start of every download.
-
         def check_files() -> served_links.ShareHealth:
             served_links.require_path_not_redirected(self.offer.root)
             return served_links.share_health(shared_path, public=self.offer.public)
@@ -125,9 +124,9 @@ class Seed:
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
         slots = seeds.opening_slots[self._disk]
         with await slots.acquire(lambda: self._is_awaited):
-            shared_path = await host.await_blocking_job(
-                self._opening_queue, partial(served_links.open_servable_link, database, self.offer)
-            )
+            opening = partial(served_links.open_servable_link, database, self.offer, self._scanned)
+            self._scanned = None
+            shared_path = await host.await_blocking_job(self._opening_queue, opening)
         await seeds.wait_for_edition_lookup(self.offer.root)
         if reason := self._client.gate.why_withheld(OwnCollection(shared_path.manifest)):
             raise Refused(reason)
@@ -192,6 +191,8 @@ class SeedManager:
         self.preparing_slots = Semaphore(client.host, MAX_SEEDS_PREPARING)
         self.opening_slots = defaultdict[str, Semaphore](lambda: Semaphore(client.host, MAX_SEEDS_OPENING))
         self._seeds: dict[tuple[str, str], Seed] = {}
+        # The files of the links that are being issued, so that their seeds need not read the records back.
+        self.just_scanned = dict[tuple[str, str], SharedPath]()
         self._roots: dict[str, list[str]] = {}  # The shared paths from which each link is served.
         self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.
         self._offers: Mapping[tuple[str, str], ServableLink] = {}
@@ -219,6 +220,17 @@ class SeedManager:
 
     def catalogue_of(self, link: str) -> ShareUri | None:
         return self._catalogued.get(link)
+
+    @contextmanager
+    def issuing(self, scanned: Iterable[SharedPath]) -> Iterator[None]:
+        """Gives these files to the seeds that start before the context exits."""
+        found = {(str(one.path), str(one.manifest.uri)): one for one in scanned}
+        self.just_scanned |= found
+        try:
+            yield
+        finally:
+            for key in found:
+                self.just_scanned.pop(key, None)
 
     @contextmanager
     def serving(self, anthology: Anthology | None, *, public: bool) -> Iterator[None]:

@@ -28,7 +28,9 @@ from lanternfish.store import (
 from lanternfish.store.selection import select_files_to_share
 
 
-def open_servable_link(database: Database, offer: ServableLink) -> SharedPath:
+def open_servable_link(
+    database: Database, offer: ServableLink, known: SharedPath | None = None
+) -> SharedPath:
     """Returns the files to serve for a link, or raises Refused if any of them is now excluded.
 
     Every link that is served from the user's own files passes through this check.
@@ -36,7 +38,7 @@ def open_servable_link(database: Database, offer: ServableLink) -> SharedPath:
     for outer, _ in offer.exclusions.barred_by:
         raise Refused(f"you have excluded all of it from {shown(outer)}")
     require_path_not_redirected(offer.root)
-    shared_path = load_issued_link(database, offer.root, offer.document)
+    shared_path = known or load_issued_link(database, offer.root, offer.document)
     if shared_path is None:
         raise Refused("the home's record of its link is damaged")
     if excluded := excluded_from(shared_path.manifest, offer.exclusions):

@@ -126,7 +126,8 @@ class SeedingTask(TransferTask):
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             readings[path] = await host.await_blocking_job(queue, reading)
-        warning = await self._issue(transfer, readings)
+        with self.client.seeds.issuing(one.shared_path for one in readings.values() if not one.kept):
+            warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
             self.client.seeds.retry_link(root, link, host.now)
