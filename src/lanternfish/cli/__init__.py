@@ -4,6 +4,7 @@ Start-up time adds to every download. So the command modules import little at th
 imports what it needs when it runs.
 """
 
+import atexit
 import gc
 import logging
 import sys
@@ -82,6 +83,7 @@ def main() -> NoReturn:
     # Imports create almost no garbage, so collecting would only slow start-up. The event loop turns the
     # collector on again.
     gc.disable()
+    atexit.register(gc.freeze)  # The interpreter's last collection would take a tenth of a short command.
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", level=logging.INFO)
     if not system.SHELL_EXPANDS_WILDCARDS:
         sys.argv[1:] = expand_wildcards(sys.argv[1:])
