@@ -291,7 +291,7 @@ def status(inputs: Path, scale: float) -> Section:
 
 
 def others(inputs: Path, scale: float) -> Section:
-    """The remaining commands and calls. Two scales show which grow faster than their input."""
+    """The remaining commands, and the calls that fill the page. Two scales show which outgrow their input."""
     scans = fill(inputs / "scans", round(20_000 * scale), 300)
     for number in range(round(400 * scale)):
         fill(inputs / "shelf" / f"item {number}", 2, 300)
@@ -302,27 +302,39 @@ def others(inputs: Path, scale: float) -> Section:
                 name = " ".join(one for one in words if isinstance(one, str) and ":" not in one)
                 trial.time(f"{home}: {name}", home, *words)
 
+        def call_each(home: str, methods: str, **params: object) -> None:
+            for method in methods.split():
+                with trial.timed(f"{home}: the API's {method} {' '.join(params)}", home):
+                    trial.call(home, method, **params)
+
         folder, out = Path(shutil.copytree(scans, trial.root / "scans")), trial.root / "out"
         trial.start_daemon("owner")
+        call_each("owner", "preview browse", path=str(folder))
         link = trial.run("owner", "share", folder, "--public")["sharing"]["link"]
         time_each("reader", ["files", link], ["get", link, "--to", out, "--only", "box 0"])
         trial.start_daemon("reader")
+        call_each("reader", "look resolve cite earlier_edition", link=link)
         time_each("reader", ["get", link, "--to", out], ["bag", out / "scans", "--to", trial.root / "bag"])
         id = trial.call("reader", "list")["transfers"][0]["id"]
-        for method in "show", "files":
-            with trial.timed(f"reader: the API's {method}", "reader"):
-                trial.call("reader", method, id=id)
+        call_each("reader", "summary show files prioritise pause resume stop_repairs", id=id)
+        call_each("reader", "files", id=id, search="9")
+        time_each("other", ["verify", trial.root / "bag"])
         (folder / "added").write_text("a new file")
-        link = trial.time("owner: share one more file", "owner", "share", folder, "--public")["sharing"][
-            "link"
-        ]
-        time_each("reader", ["get", link, "--to", out, "--update"], ["verify", out / "scans", "--accept"])
+        shared = trial.time("owner: share one more file", "owner", "share", folder, "--public")
+        update = ["get", shared["sharing"]["link"], "--to", out, "--update"]
+        time_each("reader", update, ["verify", out / "scans", "--accept"])
+        call_each("reader", "unsound plan", path=str(out / "scans"))
         publish = "catalogue", "publish", "--subfolders", inputs / "shelf", "--title=Maps", "--public"
         catalogue = trial.run("owner", *publish)["published"]["link"]
-        time_each("owner", ["list"], ["catalogue", "export"], ["verify", inputs / "shelf" / "item 0"])
-        trial.run("reader", "catalogue", "subscribe", catalogue)
+        call_each("owner", "list key export usage takedown mirrors home settings network folders")
+        call_each("owner", "preview_edition", keep=True)
+        time_each("owner", ["list"], ["status"], ["verify", inputs / "shelf" / "item 0"])
+        time_each("owner", *(["catalogue", one] for one in ("export", "mirrors")))
+        time_each("reader", ["catalogue", "subscribe", catalogue])
+        call_each("reader", "catalogues search count_seeders")
         time_each("reader", *(["catalogue", one] for one in ("list", "browse", "update")))
-        time_each("reader", ["catalogue", "search", "item"], ["remove", Path("scans")], ["stop"])
+        time_each("reader", ["catalogue", "search", "item"], ["catalogue", "unsubscribe", catalogue])
+        time_each("reader", ["remove", Path("scans")], ["stop"])
         time_each("owner", ["share", folder, "--public", "--exclude", "box 0"], ["pause", Path("scans")])
 
     return measure
