@@ -41,6 +41,7 @@ NOTES = {"b/my notes": b"a year's work"}
 OPERATIONS = [
     "stat",
     "list_folder",
+    "examine",
     "read",
     "write",
     "sync",
@@ -77,7 +78,7 @@ class Faults:
 
     def _counted(self, name, operation):
         # A kill before an operation that changes nothing is the same as a kill before the next one.
-        is_counted = not (self._kills and name in ("stat", "list_folder", "read"))
+        is_counted = not (self._kills and name in ("stat", "list_folder", "examine", "read"))
 
         def call(disk, path, *arguments):
             if self._left is not None and is_counted and path.is_relative_to(self._root):

@@ -154,6 +154,11 @@ class Shouting(LocalDisk):
     def stat(self, path):
         return super().stat(path.with_name("d") if path.name == "D" else path)
 
+    def examine(self, folder, names):
+        for name in names:
+            for _, *found in super().examine(folder, ["d" if name == "D" else name]):
+                yield name, *found
+
 
 def test_a_file_that_the_disk_lists_under_another_spelling_is_still_ours(fetch):
     fetch.fill(fetch.start()).verify_and_move_into_place()

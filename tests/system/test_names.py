@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from lab.memory_disk import MemoryDisk
 from lanternfish import system
 from lanternfish.archive import fixity
 from lanternfish.store import SharedPath, download_saved_at_path
@@ -72,4 +73,6 @@ def test_a_file_that_the_disk_lists_under_another_spelling_is_neither_missing_no
     monkeypatch.setattr(
         disk, "stat", lambda _, path: stat(path.with_name("Café") if path.name == listed else path)
     )
+    monkeypatch.setattr(disk, "examine", MemoryDisk.examine)  # It asks `stat` for each entry.
+    monkeypatch.setattr(disk, "inode_and_ctime", lambda _, path: (0, 0))
     assert fixity.check_fixity(holding) == fixity.FixityResult([], [], [])

@@ -22,7 +22,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache, partial
 from itertools import chain, islice
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,7 +65,8 @@ MAX_INDEX_BYTES_FOR_MIRRORS = 256 << 20
 _PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_FULL, sqlite3.SQLITE_CANTOPEN
 _SAMPLED_PIECES = 8
 _SAMPLE_BYTES = 4
-_TRAITS_PER_QUERY = 400
+_TRAITS_PER_QUERY, _ROWS_PER_INSERT = 400, 128
+_INSERT = "INSERT OR IGNORE INTO files VALUES {}"
 _LISTED_TRAITS = "SELECT column1 FROM (VALUES {}) WHERE EXISTS (SELECT 1 FROM files WHERE trait = column1)"
 _SCHEMA = """
 PRAGMA synchronous = OFF;
@@ -261,15 +262,20 @@ def _add_cache_file(index: sqlite3.Connection, source: Path, root: str | None = 
 
 
 def _add(index: sqlite3.Connection, fingerprints: Iterable[_Fingerprint]) -> None:
-    rows = (
-        (trait, *key, row, zlib.crc32(row))
+    rows = [
+        (trait, *rest)
         for one in fingerprints
-        for key in [(size_of(one.content), phase_of(one.modified), one.content, one.modified)]
         for row in [msgspec.msgpack.encode(one)]
+        for rest in [
+            (size_of(one.content), phase_of(one.modified), one.content, one.modified, row, zlib.crc32(row))
+        ]
         for trait in (one.name, one.inode)
         if trait is not None
-    )
-    index.executemany("INSERT OR IGNORE INTO files VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
+    ]
+    rows.sort(key=itemgetter(0))  # In the index's own order, each of its pages is written once.
+    for at in range(0, len(rows), _ROWS_PER_INSERT):
+        some = rows[at : at + _ROWS_PER_INSERT]
+        index.execute(_INSERT.format(",".join(["(?,?,?,?,?,?,?)"] * len(some))), [*chain.from_iterable(some)])
 
 
 class _Namesakes:
@@ -365,5 +371,7 @@ def _trait_of_inode(identity: tuple[int, int] | None) -> int | None:
 
 def _sample_of_pieces(file: HashedFile) -> list[bytes]:
     """Returns the start of the hashes of a few evenly spaced pieces."""
+    if len(file.piece_hashes) == HASH_SIZE:
+        return [file.piece_hashes[:_SAMPLE_BYTES]]
     stride = HASH_SIZE * (len(file.piece_hashes) // (HASH_SIZE * _SAMPLED_PIECES) + 1)
     return [file.piece_hashes[at : at + _SAMPLE_BYTES] for at in range(0, len(file.piece_hashes), stride)]

@@ -109,6 +109,15 @@ class Manifest:
         first = self._first_piece[bisect_right(self._first_file, file_index) - 1]
         return range(first, first + ceil_div(size, PIECE_SIZE))
 
+    def pieces_of_files(self, file_indexes: Iterable[int]) -> Iterator[int]:
+        """Yields the pieces of these files. Neighbours that share a piece yield it once."""
+        start = end = 0
+        for index in file_indexes:
+            if not start <= index < end and self.files[index].size:
+                run = bisect_right(self._first_file, index)
+                start, end = self._first_file[run - 1], (*self._first_file[run : run + 1], len(self.files))[0]
+                yield from self.pieces_of_file(index)
+
     def piece_bytes(self, piece: int) -> int:
         run = self._run_of(piece)
         return min(PIECE_SIZE, self._content[run] - (piece - self._first_piece[run]) * PIECE_SIZE)

@@ -111,20 +111,22 @@ class ModificationTimes:
         """Yields the files, except saved ones that the disk shows to be as they were at the last record."""
         record = self._disk.stat(self._path)
         for file, found in self._examine(self._final, files):
-            if found and record and reports_writes(*found):
-                (entry, (inode, changed)), (date, number) = found, self._recorded(file)
-                is_same = entry.modified == date and (inode - number) % (1 << _GENERATION_SHIFT) == 0
-                if is_same and changed < record.modified:
-                    continue
-            yield file
+            if not (found and self._is_untouched(file, found, record)):
+                yield file
+
+    def _is_untouched(self, file: int, found: Examined, record: FileStat | None) -> bool:
+        (entry, (inode, changed)), (date, number) = found, self._recorded(file)
+        is_same = entry.modified == date and (inode - number) % (1 << _GENERATION_SHIFT) == 0
+        return bool(is_same and record and changed < record.modified and reports_writes(*found))
 
     def record(self, verified: Mapping[int, FileStat | None]) -> None:
         """Records the modification times of verified files. The caller must sync the staging folder."""
-        numbers, inodes = bytearray(self._stored), dict[int, int]()
+        numbers, inodes, record = bytearray(self._stored), dict[int, int](), self._disk.stat(self._path)
         for root in filter(self._disk.stat, (self._draft, self._final)):
             for file, found in self._examine(root, [file for file in verified if not inodes.get(file)]):
                 if found and found[0] == verified[file]:
-                    inodes[file] = self._number(self._place(root, file), *found[1])
+                    known = self._is_untouched(file, found, record) and self._recorded(file)[1]
+                    inodes[file] = known or self._number(self._place(root, file), *found[1])
         for file, entry in verified.items():
             if entry:
                 date_at, inode_at = self._offsets(file)

@@ -166,13 +166,26 @@ def walk_folder_tree(
     disk: Disk, root: Path, skip: str | None = None, enters: Callable[[Path], bool] = lambda folder: True
 ) -> Iterator[tuple[tuple[str, ...], FileStat]]:
     """Yields the root and every entry below it, each folder before its contents."""
-    waiting: list[tuple[tuple[str, ...], Path]] = [((), root)]
-    while waiting:
-        parts, path = waiting.pop()
-        if entry := disk.stat(path):
-            yield parts, entry
-            if entry.kind is EntryKind.FOLDER and enters(path):
-                waiting += [((*parts, n), path / n) for n in reversed(disk.list_folder(path)) if n != skip]
+
+    def enter(parts: tuple[str, ...], folder: Path) -> None:
+        if enters(folder):
+            names = [name for name in disk.list_folder(folder) if name != skip]
+            entered.append((parts, folder, disk.examine(folder, names)))
+
+    entered: list[tuple[tuple[str, ...], Path, Iterator[tuple[str, FileStat, object]]]] = []
+    if top := disk.stat(root):
+        yield (), top
+        if top.kind is EntryKind.FOLDER:
+            enter((), root)
+    while entered:
+        parts, folder, entries = entered[-1]
+        for name, entry, _ in entries:
+            yield (*parts, name), entry
+            if entry.kind is EntryKind.FOLDER:
+                enter((*parts, name), folder / name)
+                break
+        else:
+            entered.pop()
 
 
 class LocalDisk:

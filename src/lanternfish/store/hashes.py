@@ -8,7 +8,7 @@ its recorded hashes until its owner vouches for it, even if it or a folder above
 import contextlib
 import hashlib
 import os
-from collections.abc import Collection, Container, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -22,6 +22,7 @@ from lanternfish.store.disk import Disk, EntryKind, FileStat, examine_files, joi
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, StoreError, hash_pieces, read_or_empty_if_damaged
 
 _CACHE_NAME_CHARACTERS = 32
+_MIN_NAMES_WORTH_A_LISTING = 1000  # Looking up this many takes as long as listing the largest of caches.
 
 
 class HashedFile(NamedTuple):
@@ -82,6 +83,9 @@ def cached_paths_overlapping(disk: Disk, cache: Path, root: Path, manifest: Mani
     prefix = os.path.join(root, "")
     inside = (prefix + os.sep.join(map(system.to_disk_file_name, parts)) for parts in chain(files, folders))
     places = {_cache_name(place, ".files"): place for place in chain(inside, map(str, root.parents))}
+    if len(places) >= _MIN_NAMES_WORTH_A_LISTING:
+        listed = {*disk.list_folder(cache)}
+        return [Path(place) for name, place in places.items() if name in listed]
     return [Path(places[name]) for name, _, _ in disk.examine(cache, places)]
 
 
@@ -154,7 +158,11 @@ def cache_checksum(disk: Disk, cache: Path, root: Path) -> bytes:
 
 
 def hash_files(
-    disk: Disk, root: Path, entries: Mapping[tuple[str, ...], FileStat], cache: Path | None
+    disk: Disk,
+    root: Path,
+    entries: Mapping[tuple[str, ...], FileStat],
+    identities: Iterable[tuple[int, int]],
+    cache: Path | None,
 ) -> tuple[HashesByPath, HashesByPath, HashesByPath | None]:
     """Hashes the files that may have been written to.
 
@@ -166,12 +174,12 @@ def hash_files(
     familiar = {old.piece_hashes for old in known.values()}
     hashes: HashesByPath = {}
     in_doubt: HashesByPath = {}
-    for parts, entry in entries.items():
-        key, path = "/".join(parts), join_manifest_path(root, *parts)
-        old, identity = known.get(key), disk.inode_and_ctime(path)
+    for (parts, entry), identity in zip(entries.items(), identities, strict=True):
+        old = known.get(key := "/".join(parts))
         if old and old.is_untouched(entry, identity) and reports_writes(entry, identity):
             hashes[key] = old
             continue
+        path = join_manifest_path(root, *parts)
         try:
             hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
         except OSError as error:

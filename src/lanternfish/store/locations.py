@@ -188,8 +188,8 @@ class FileLocations:
         folders = _folders_above(files)
         entries, unrelated = {}, []
         for parts, entry in walk_folder_tree(self._disk, root):
-            if parts in files and entry.kind is EntryKind.FILE:
-                entries[files[parts]] = entry
+            if (file := files.get(parts)) is not None and entry.kind is EntryKind.FILE:
+                entries[file] = entry
             elif parts in files or (parts in folders and entry.kind is not EntryKind.FOLDER):
                 # The entry occupies a path that the collection needs. If it is a symbolic link, it could also
                 # redirect writes outside the destination.

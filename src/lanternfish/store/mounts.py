@@ -1,6 +1,7 @@
 """Finds the mount point of a path, so that an unmounted disk is not mistaken for an empty folder."""
 
 import contextlib
+import functools
 import os
 import re
 from pathlib import Path
@@ -66,7 +67,12 @@ def disks_of(real: Path) -> list[str]:
 def _listed() -> set[str]:
     """The mount points that Linux lists, since `ismount` cannot see a bind mount within one file system."""
     try:
-        points = [line.split(b" ")[1] for line in _MOUNTS.read_bytes().splitlines()]
+        return {*_points_in(_MOUNTS.read_bytes())}
     except FileNotFoundError:
         return set()
+
+
+@functools.lru_cache(maxsize=1)
+def _points_in(table: bytes) -> set[str]:
+    points = (line.split(b" ")[1] for line in table.splitlines())
     return {os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), p)) for p in points}

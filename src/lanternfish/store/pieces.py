@@ -139,7 +139,7 @@ class PieceStore:
             locations.load_nameless_files(())
             there = {*locations.scan_existing_files(locations.draft)[0], *locations.nameless}
             absent = (file for file in range(len(self.manifest.files)) if file not in there)
-            gone = PieceSet(gone.filter_members(itertools.chain(*map(self.manifest.pieces_of_file, absent))))
+            gone = PieceSet(gone.filter_members(self.manifest.pieces_of_files(absent)))
         elif disk.stat(locations.draft) or not self.fetch_missing or disk.stat(locations.final):
             return
         if gone:
@@ -173,7 +173,7 @@ class PieceStore:
 
     def wanted_pieces(self) -> PieceSet:
         """Returns all pieces of the selected files, including pieces that are already stored."""
-        return PieceSet(piece for file in self._files for piece in self.manifest.pieces_of_file(file))
+        return PieceSet(self.manifest.pieces_of_files(self._files))
 
     def read_piece(self, piece: int) -> bytes:
         """Returns a verified piece with its Merkle proof. Raises DamagedPieces if verification fails."""
@@ -432,8 +432,8 @@ class PieceStore:
                 self._synced_drafts.discard(file)
                 self._mark_for_audit(file)
 
-    def _mark_for_audit(self, file: int) -> None:
-        self._unaudited.update(self._held.filter_members(self.manifest.pieces_of_file(file)))
+    def _mark_for_audit(self, *files: int) -> None:
+        self._unaudited.update(self._held.filter_members(self.manifest.pieces_of_files(files)))
 
     def verify_and_move_into_place(self) -> Path:
         """Verifies the selected files and moves them from the staging folder to their final paths.
@@ -449,11 +449,10 @@ class PieceStore:
             present = self._scan_existing_files()
             entries = {f: present.get(f) or self._disk.stat(locations.path_of(f)) for f in self._files}
             small = {file: entry for file, entry in entries.items() if files[file].size <= PIECE_SIZE}
-            for file, entry in entries.items():
-                if file in small:
-                    if not (entry and entry == self._small_files_in_audit.get(file)):
-                        self._mark_for_audit(file)
-                elif file not in locations.at_final_path and not (entry and entry.size == files[file].size):
+            audited = self._small_files_in_audit
+            self._mark_for_audit(*(f for f, one in small.items() if not (one and one == audited.get(f))))
+            for file in entries.keys() - small.keys() - locations.at_final_path:
+                if not ((entry := entries[file]) and entry.size == files[file].size):
                     self._mark_for_audit(file)
             self._small_files_in_audit = small
             self._mark_changed_for_audit(self._last_stat)

@@ -26,18 +26,18 @@ class RetryingReader:
         self._failures: dict[Path, tuple[int, int]] = {}
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
-        bad_offset, failures = self._failures.get(path, (offset, 0))
         try:
             content = self._disk.read(path, offset, size)
         except OSError as error:
             if error.errno not in UNREADABLE_ERRORS:
                 raise
             if self._disk_is_readable():
+                bad_offset, failures = self._failures.get(path, (offset, 0))
                 self._failures[path] = bad_offset, failures + 1
                 if failures + 1 >= MAX_READ_ATTEMPTS:
                     raise
             raise OSError(errno.EAGAIN, "the disk could not be read", str(path)) from error
-        if bad_offset == offset:
+        if self._failures and self._failures.get(path, (None,))[0] == offset:
             self._failures.pop(path, None)
         return content
 

@@ -19,7 +19,7 @@ from lanternfish.manifest import (
     shown,
 )
 from lanternfish.store.dates import is_same_date
-from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, path_of_file
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, examine_files, path_of_file
 from lanternfish.store.hashes import (
     HashedFile,
     HashesByPath,
@@ -119,7 +119,7 @@ class SharedPath:
             blank = bytes(HASH_SIZE)
             unhashed = (ManifestFile(parts or (name,), entry.size, blank) for parts, entry in entries.items())
             _build_manifest(root, name, unhashed, () not in entries)
-        hashes, in_doubt, to_cache = hash_files(disk, root, entries, cache)
+        hashes, in_doubt, to_cache = hash_files(disk, root, entries, selection.identities, cache)
         # A file that is in doubt, unreadable or just written to is not as its record has it.
         is_settled = [one.identity for one in hashes.values()] == selection.identities
         listing = selection.digest() if is_settled else None
@@ -151,11 +151,12 @@ class SharedPath:
 
     def file_hashes(self) -> HashesByPath:
         """Returns the file hashes from which this object can be rebuilt without reading the files."""
+        trees, is_folder = self._trees, self.manifest.is_folder
         return {
-            self._key(file): HashedFile(
-                file.size, date, self._trees[file.root].piece_hashes if file.size > PIECE_SIZE else file.root
+            "/".join(path) * is_folder: HashedFile(
+                size, date, trees[root].piece_hashes if size > PIECE_SIZE else root
             )
-            for file, date in zip(self.manifest.files, self._dates, strict=True)
+            for (path, size, root), date in zip(self.manifest.files, self._dates, strict=True)
         }
 
     def pieces(self) -> set[int]:
@@ -198,9 +199,10 @@ class SharedPath:
         """
         self._require_disk()
         missing, edited, damaged = [], [], set()
-        for index, file in enumerate(self.manifest.files):
-            entry = self._disk.stat(self._path_of(index))
-            if not entry or entry.kind is not EntryKind.FILE:
+        files, is_folder = self.manifest.files, self.manifest.is_folder
+        examined = examine_files(self._disk, self.path, (file.path * is_folder for file in files))
+        for index, (file, found) in enumerate(zip(files, examined, strict=True)):
+            if not found or (entry := found[0]).kind is not EntryKind.FILE:
                 missing.append(index)
             elif entry.size == file.size and self._is_unedited(index, entry.modified):
                 continue
@@ -209,8 +211,8 @@ class SharedPath:
             else:
                 edited.append(index)
         unreadable: set[int] = set()
-        for files in self._failing.copy().values():
-            for index, is_read_error in files.items():
+        for failing in self._failing.copy().values():
+            for index, is_read_error in failing.items():
                 (unreadable if is_read_error else damaged).add(index)
         return ChangedFiles(
             tuple(missing),
