@@ -112,8 +112,9 @@ class PlaybackPieceReader:
         With `shows_damage`, an altered piece on this disk is an error, so that its owner learns of it.
         """
         self._awaited.append(awaited := (manifest.uri, coming))
+        link = str(manifest.uri)
         try:
-            while self._link_of(id) == str(manifest.uri):
+            while id == link or self._link_of(id) == link:
                 if (parcel := await self._read(manifest, file, coming, shows_damage, may_hurry)) is not None:
                     return parcel
                 await self._host.sleep(POLL_INTERVAL_S)

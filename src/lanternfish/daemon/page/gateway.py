@@ -27,7 +27,6 @@ from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE, IpAddress, Vi
 from lanternfish.daemon.player import PATIENCE_S
 from lanternfish.daemon.reading_room import CatalogueIsDark, NotOffered, ReadingRoom
 from lanternfish.directory.addresses import format_address, is_ipv6
-from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.wire import Address
@@ -143,19 +142,23 @@ class GatewayServer:
         return web.Response(body=msgspec.json.encode({"result": result}), content_type="application/json")
 
     async def _content(self, request: web.Request) -> web.StreamResponse:
+        checked_at = -math.inf
+
         async def send(response: web.StreamResponse, content: memoryview) -> None:
+            nonlocal checked_at
             await self._visitors.of(request).wait_to_receive(len(content))
             # A response can last for hours, and must end once its collection is no longer offered.
-            checked_at = -math.inf
-            for at in range(0, len(content), PIECE_SIZE):
-                if time.monotonic() > checked_at + OFFER_VALIDITY_S:
-                    await self._on_node(self._room.require_offered(link, manifest))
-                    checked_at = time.monotonic()
-                await response.write(content[at : at + PIECE_SIZE])
+            if time.monotonic() > checked_at + OFFER_VALIDITY_S:
+                await self._on_node(self._room.require_offered(link, manifest))
+                checked_at = time.monotonic()
+            await response.write(content)
 
         async def fetch(coming: list[int], has_begun: bool) -> bytes:
+            nonlocal checked_at
             patience = math.inf if has_begun else PATIENCE_S
-            return await self._on_node(self._room.fetch_piece(manifest, file, coming, patience))
+            parcel = await self._on_node(self._room.fetch_piece(manifest, file, coming, patience))
+            checked_at = time.monotonic()  # A check is the last step of that.
+            return parcel
 
         link, file = request.match_info["link"], int(request.match_info["file"])
         manifest = await self._on_node(self._room.fetch_manifest(link))

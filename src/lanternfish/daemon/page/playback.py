@@ -129,7 +129,8 @@ class MediaRequestHandler:
                 began, reads = time.monotonic(), [*map(content_at, range(at, min(at + run, end)))]
                 contents = await _all_of(reads)
                 await response.prepare(request)
-                await send(response, memoryview(b"".join(contents)))
+                for content in contents:
+                    await send(response, content)
                 is_fast = time.monotonic() - began < run * MAX_S_PER_PIECE_IN_RUNS
                 at, run = at + run, min(run + 1, MAX_PIECES_IN_RUN, self._lead) if is_fast else 1
         return response
