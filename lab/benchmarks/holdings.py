@@ -316,7 +316,7 @@ def others(inputs: Path, scale: float) -> Section:
         call_each("reader", "look resolve cite earlier_edition", link=link)
         time_each("reader", ["get", link, "--to", out], ["bag", out / "scans", "--to", trial.root / "bag"])
         id = trial.call("reader", "list")["transfers"][0]["id"]
-        call_each("reader", "summary show files prioritise pause resume stop_repairs", id=id)
+        call_each("reader", "summary show files pause resume stop_repairs", id=id)
         call_each("reader", "files", id=id, search="9")
         time_each("other", ["verify", trial.root / "bag"])
         (folder / "added").write_text("a new file")
