@@ -278,6 +278,7 @@ def gateway(inputs: Path, scale: float) -> Section:
 
 def status(inputs: Path, scale: float) -> Section:
     folder = fill(inputs / "letters", 3, 1000)
+    parcels = {"1 kB": fill(inputs / "note", 1, 1000), "20 MB": fill(inputs / "tape", 1, 20_000_000)}
 
     def measure(trial: Trial) -> None:
         trial.start_daemon("owner")
@@ -286,6 +287,11 @@ def status(inputs: Path, scale: float) -> Section:
             for _ in range(10):
                 trial.run("owner", "status")
         trial.time("`catalogue subscribe`", "reader", "catalogue", "subscribe", link)
+        for name, parcel in parcels.items():
+            link = trial.run("owner", "share", parcel)["sharing"]["link"]
+            with trial.timed(f"`get` {name} in a new home, five times", "nobody"):
+                for home in (f"{parcel.name}{number}" for number in range(5)):
+                    trial.run(home, "get", link, "--to", trial.root / f"to {home}")
 
     return measure
 
