@@ -163,3 +163,19 @@ def test_a_program_cannot_share_its_working_folder_by_an_empty_path(tmp_path):
         pytest.raises(Refused, match="is empty"),
     ):
         node.share("")
+
+
+INTERRUPTED_IMPORT = """
+import signal, sys
+from importlib.metadata import entry_points
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+sys.addaudithook(lambda event, args: (event, *args[:1]) == ("import", "click") and signal.raise_signal(2))
+[command] = {one.value: one for one in entry_points(group="console_scripts", name="lanternfish")}.values()
+command.load()()
+"""
+
+
+def test_ctrl_c_during_the_first_imports_prints_no_traceback():
+    run = subprocess.run([sys.executable, "-c", INTERRUPTED_IMPORT], capture_output=True, text=True)
+    assert (run.returncode, run.stderr) == (130, "lanternfish: Interrupted.\n")
