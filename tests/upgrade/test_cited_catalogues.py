@@ -6,7 +6,7 @@ from lanternfish.library.gate import Edition, Gate
 from lanternfish.library.library import Library
 from lanternfish.library.requests import SubscribeToCatalogue
 from lanternfish.runtime import Home
-from tests.upgrade.rig import upgraded_choices
+from tests.upgrade.rig import unpack, upgraded_choices
 
 
 def offered(choices):
@@ -20,6 +20,13 @@ def test_a_gateway_offers_such_a_catalogue_only_once_the_subscription_is_repeate
     assert not offered(Library(home, for_daemon=True).database.choices)
     Library(home).change_subscription(SubscribeToCatalogue(link))
     assert offered(Library(home, for_daemon=True).database.choices) == [link]
+
+
+def test_nor_after_an_upgrade_that_was_cut_short_once_the_home_had_its_new_format(tmp_path):
+    unpack("a58953ad", tmp_path)
+    (home := Home(tmp_path / "reader/home")).upgrade_format_for_library()
+    choices = Library(home, for_daemon=True).database.choices
+    assert choices.catalogues and not offered(choices)
 
 
 @pytest.mark.parametrize(

@@ -29,12 +29,7 @@ from lanternfish.library.stamps import FIRST_STAMP, Stamp, Standing
 from lanternfish.runtime.control_socket import is_daemon_listening
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import (
-    FIRST_FORMAT_WITH_LIBRARY,
-    FORMAT_THAT_SUBSCRIBED_BY_CITING,
-    HOME_FORMAT_VERSION,
-    Home,
-)
+from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY, HOME_FORMAT_VERSION, Home
 from lanternfish.store.hashes import HashesByPath
 
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
@@ -76,7 +71,6 @@ class Database:
         self._checksums: dict[str, dict[str, int]] | None = None
         self._was_read = False
         self._is_outdated = False  # Whether the file has records that had to be converted.
-        self._may_have_cited = False  # Only the home's format shows that, so it is no ordinary conversion.
         self._is_writer = False  # Whether this object holds the lock of `_as_only_writer`.
         self._documents: dict[str, bytes] = {}  # The documents added by the current transaction, by digest.
 
@@ -255,7 +249,6 @@ class Database:
     def _prepare(self, *, create: bool) -> bool:
         """Returns whether the database exists, after creating it if requested or needed for a migration."""
         was_made = (version := self.home.check_format()) >= FIRST_FORMAT_WITH_LIBRARY
-        self._may_have_cited |= version == FORMAT_THAT_SUBSCRIBED_BY_CITING
         if create and was_made and version < HOME_FORMAT_VERSION:
             with contextlib.suppress(OSError):  # A full disk must not block a withdrawal.
                 self.home.upgrade_format_for_library()
@@ -362,8 +355,9 @@ class Database:
             if whole != {*self._tables()}:
                 raise _Damaged("a record is damaged")
             choices = replace(choices, **records)
-            if is_outdated and self._may_have_cited:
+            if stamp.is_of_format_4:  # In release 0.2.0, opening a lasting link subscribed to its catalogue.
                 choices.doubt_subscriptions()
+                is_outdated = True
         self.guard.examine(
             stamp, self._with_daemon_transfers(choices, connection) if stamp == FIRST_STAMP else choices
         )

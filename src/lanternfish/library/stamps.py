@@ -47,6 +47,10 @@ class Stamp(NamedTuple):
     def __str__(self) -> str:
         return "-".join(map(str, self if self.serial else self[:-1]))
 
+    @property
+    def is_of_format_4(self) -> bool:
+        return not self.serial and self != FIRST_STAMP
+
     @classmethod
     def parse(cls, name: str) -> Self | None:
         if not (found := _NAME.fullmatch(name)):

@@ -56,7 +56,6 @@ from lanternfish.wire.stamps import (
 
 HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conversions.py` lists.
 FIRST_FORMAT_WITH_LIBRARY = 2
-FORMAT_THAT_SUBSCRIBED_BY_CITING = 4  # In release 0.2.0, opening a lasting link subscribed to its catalogue.
 NETWORK_FILE_NAME = "network.toml"
 VOLUNTEER_FILE_NAME = "volunteer.json"
 BANS_FILE_NAME = "bans.txt"
