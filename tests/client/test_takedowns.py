@@ -204,6 +204,25 @@ def test_a_home_that_lacks_the_newest_edition_signs_no_takedown_over_it(owner, r
     assert listed(reader, catalogue).keys() == {"maps"}
 
 
+@pytest.mark.parametrize("where", ["a listed collection", "a later collection"])
+def test_excluding_a_file_that_only_a_newer_edition_has_says_that_mirrors_serve_on(
+    owner, reader, voices, maps, where
+):
+    catalogue = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    backup = back_up(owner)
+    path = str(put(Path(maps if "later" in where else voices), {"informants": b"secret"}))
+    owner.do("publish", keep=True, paths=[path])
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    roll_back(owner, backup)
+    assert not settle(owner)
+    told = owner.call("exclude", path=path, exclude=["informants"])
+    assert told == takedown(owner) and not told["announced"]
+    assert "not been told, since the catalogue has a newer edition" in told["message"]
+    owner.agree("publish", keep=True)
+    reader.sim.run(400)
+    assert "informants" not in served(reader) and takedown(owner) is None
+
+
 def seeding_follower(owner, reader, *paths):
     catalogue = owner.do("publish", paths=[*paths], title="Harbour")["link"]
     link = listed(reader, catalogue)["voices"]

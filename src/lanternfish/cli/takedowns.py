@@ -27,7 +27,7 @@ class TakedownReport:
         # A repeated command reports again on a takedown that the mirrors have not been told of.
         is_settled = edition and edition.takedown == "announced"
         self._named = {*(edition.taken_down or ())} if edition and is_settled else set[str]()
-        self._is_open = False
+        self._is_open = bool(library.database.choices.outdating_version)
 
     def name_what_leaves(self) -> None:
         edition = self._library.database.read_snapshot().published_edition
@@ -58,8 +58,7 @@ class TakedownReport:
 
     def _state(self) -> dict[str, Any] | None:
         """Returns None once a publication has taken the takedown's place."""
-        edition = self._library.database.read_snapshot().published_edition
-        return takedown.describe(edition, self._obstacle()) if edition and edition.takedown else None
+        return takedown.describe(self._library.database.read_snapshot(), self._obstacle())
 
     def _obstacle(self) -> str | None:
         from lanternfish.library.editions import why_takedown_is_not_signed

@@ -55,7 +55,7 @@ from lanternfish.library.records import (
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.succession import Succession, find_succession, links_listed_for
-from lanternfish.library.takedown import counts_by_listed_link
+from lanternfish.library.takedown import NOT_THE_NEWEST, counts_by_listed_link
 from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
 from lanternfish.manifest.citation import COLLECTION_ID_SIZE, is_collection_id
@@ -336,9 +336,12 @@ def examine_edition(library: Library) -> None:
 def why_takedown_is_not_signed(library: Library, choices: LibrarySnapshot) -> str | None:
     """Returns why only a publication that its owner confirms can tell the mirrors."""
     if choices.outdating_version:
-        return "the catalogue has a newer edition, which this home did not sign"
+        return NOT_THE_NEWEST
     if not may_sign_unasked(library.database, choices):
-        return "this home has been restored since it last signed, and may not know the newest edition"
+        return (
+            "this home has been restored since it last signed, and may not know the newest edition. Publish"
+            " it again"
+        )
     return None
 
 

@@ -35,6 +35,10 @@ NOT_PUBLISHING = (
     "nothing in this home is publishing the catalogue. Publish it again, and keep that running until they"
     " have the new edition"
 )
+NOT_THE_NEWEST = (
+    "the catalogue has a newer edition, which this home did not sign. Repeat your exclusions on the computer"
+    " that did, or publish here and confirm"
+)
 
 
 def note(load: Callable[[str], bytes | None], before: LibrarySnapshot, draft: LibrarySnapshot) -> None:
@@ -137,17 +141,23 @@ def _has_excluded_file(
     )
 
 
-def describe(edition: PublishedEdition | None, obstacle: str | None) -> dict[str, Any] | None:
-    """Describes the takedown since the last publication. `obstacle` is why nothing will announce it."""
-    if not (edition and edition.takedown and edition.taken_down):
+def describe(choices: LibrarySnapshot, obstacle: str | None) -> dict[str, Any] | None:
+    """Describes the takedown since the last publication. `obstacle` is why nothing will announce it.
+
+    The home's own edition says nothing of what mirrors serve under a newer one, so then there always is one.
+    """
+    edition, is_outdated = choices.published_edition, bool(choices.outdating_version)
+    if not (edition and (is_outdated or (edition.takedown and edition.taken_down))):
         return None
-    links, is_announced = {*edition.taken_down}, edition.takedown == "announced"
+    links, is_announced = {*(edition.taken_down or ())}, edition.takedown == "announced" and not is_outdated
+    obstacle = NOT_THE_NEWEST if is_outdated else obstacle
+    leaving = describe_leaving(edition, links) if links else "What you exclude here stops only this home."
     return {
         "collections": [one.path for one in edition.listings if one.link in links],
         "older_editions": sorted(links - {one.link for one in edition.listings}),
         "announced": is_announced,
         "obstacle": obstacle,
-        "message": f"{describe_leaving(edition, links)} {describe_progress(is_announced, obstacle)}",
+        "message": f"{leaving} {describe_progress(is_announced, obstacle)}",
     }
 
 

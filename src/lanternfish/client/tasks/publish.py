@@ -53,7 +53,7 @@ async def wait_for_takedown(client: SeedingContext, patience: float) -> dict[str
         for task in map(client.transfers.get, client.choices.publications()):
             if isinstance(task, PublishTask):
                 return task.describe_takedown()
-        return takedown.describe(client.choices.published_edition, takedown.NOT_PUBLISHING)
+        return takedown.describe(client.choices, takedown.NOT_PUBLISHING)
 
     await client.news.wait_until(
         lambda: not (found := describe()) or found["announced"] or found["obstacle"],
@@ -345,7 +345,7 @@ class PublishTask(SeedingTask):
         if self._last.takedown == "unsigned":
             if not self._obstacle:
                 return None  # It is about to be signed.
-            return f"Mirrors have not been told of your takedown, since {self._obstacle}. Publish it again"
+            return f"Mirrors have not been told of your takedown, since {self._obstacle}"
         if self._last.taken_down is None:
             return None
         return f"The latest edition is not served, since {why}. Publish it again"
@@ -359,7 +359,7 @@ class PublishTask(SeedingTask):
             obstacle = self.full_disk_wait.cause
         if self.transfer.paused:
             obstacle = f"the publication is paused. Continue it with `lanternfish resume {self.id}`"
-        return takedown.describe(self.client.choices.published_edition, obstacle)
+        return takedown.describe(self.client.choices, obstacle)
 
     def extra_summary(self) -> dict[str, Any]:
         return {"mirrors": self.desk.describe() if self.desk else None}
