@@ -60,7 +60,7 @@ class Shelf:
         transfer = self.library.database.choices.transfers[self.id]
         meanwhile()
         reading = links.scan_path(self.library, self.id, transfer, str(self.path))
-        links.commit_share(self.library, self.id, transfer, reading)
+        links.commit_shares(self.library, [(self.id, transfer, reading)])
         return reading.notice or ""
 
     def check(self, **options):
@@ -328,7 +328,7 @@ def test_a_check_during_a_scan_loses_no_entry(tmp_path):
     reading = links.scan_path(shelf.library, id, transfer, str(shelf.path))
     put(shelf.path, {"film": b"film"}).joinpath("photo").unlink()
     shelf.check(accept=True)
-    links.commit_share(shelf.library, id, transfer, reading)
+    links.commit_shares(shelf.library, [(id, transfer, reading)])
     (shelf.path / "film").unlink()
     assert shelf.unsound() == ["film", "photo"]
 

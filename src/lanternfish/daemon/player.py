@@ -251,10 +251,7 @@ class PlaybackPieceReader:
         """Whether this home shares or publishes the collection, or has done so."""
         choices = self._client.choices
         return (
-            any(
-                listing.link == link
-                for listing in (choices.published_edition.listings if choices.published_edition else ())
-            )
+            any(listing.link == link for listing in choices.listings)
             or any(issued.link == link for path in choices.paths.values() for issued in path.links)
             or has_ended_anonymous_link(choices, link)
             or any(not isinstance(task, DownloadTask) for task in self.transfers_of_link(link))

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field, fields
 from functools import cached_property
 from itertools import chain, compress
 from operator import attrgetter
+from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
@@ -42,7 +43,7 @@ from lanternfish.library.requests import (
     SeederVisibility,
     ShareRequest,
 )
-from lanternfish.store import FileSelectionRules
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
 
 COPIED_HOME_REASON = "this home has been moved, restored or damaged, and may lack later exclusions"
 
@@ -100,8 +101,12 @@ class LibrarySnapshot:
         unsigned = None
         if transfer and isinstance(request, PublishCatalogueRequest):
             unsigned = transfer.follows, request
-        if unsigned != self.current_settings.unsigned_publication:
-            self.settings[SINGLE_ROW_KEY] = replace(self.current_settings, unsigned_publication=unsigned)
+        self.change_settings(unsigned_publication=unsigned)
+
+    def change_settings(self, **changes: object) -> None:
+        """Call this inside a transaction."""
+        if (changed := replace(self.current_settings, **changes)) != self.current_settings:
+            self.settings[SINGLE_ROW_KEY] = changed
 
     def copy(self) -> Self:
         tables: dict[str, Any] = {table.name: dict(getattr(self, table.name)) for table in fields(self)}
@@ -143,6 +148,10 @@ class LibrarySnapshot:
         return self.editions.get(SINGLE_ROW_KEY)
 
     @property
+    def listings(self) -> tuple[PublishedCollection, ...]:
+        return edition.listings if (edition := self.published_edition) else ()
+
+    @property
     def own_catalogue(self) -> str | None:
         """The link of the catalogue that this home is known to have published."""
         return (
@@ -161,7 +170,7 @@ class LibrarySnapshot:
 
     @cached_property
     def _listed_roots(self) -> frozenset[str]:
-        return frozenset(one.root for edition in self.editions.values() for one in edition.listings)
+        return frozenset(one.root for one in self.listings)
 
     def retired_collections(self) -> tuple[PublishedCollection, ...]:
         """The collections that only earlier editions listed. Up to format 4, only their paths knew."""
@@ -197,9 +206,7 @@ class LibrarySnapshot:
     def places_by_root(self) -> dict[str, str]:
         """Returns the place of each collection that is reached through a symbolic link, by its real path."""
         places = {  # Up to format 4, only the listings and the transfers knew.
-            root: path
-            for path, root in self.roots_by_spelling().items()
-            if not self.paths.get(hashed_record_key(root), SharedPathRecord()).place
+            root: path for path, root in self.roots_by_spelling().items() if not self.record_at(root).place
         }
         redirected = self.derived.select(self.paths, SharedPathRecord.has_redirected_place).values()
         return places | {one.root: one.place for one in redirected if one.root and one.place}
@@ -210,7 +217,7 @@ class LibrarySnapshot:
 
     def may_lack_exclusions(self, root: str) -> bool:
         """Whether an edition that this home did not sign may have withdrawn some of a shared path's files."""
-        path = self.paths.get(hashed_record_key(root), SharedPathRecord())
+        path = self.record_at(root)
         return self.outdating_version > path.shared_despite and self.overlaps_edition(root)
 
     @property
@@ -222,8 +229,8 @@ class LibrarySnapshot:
         holders: list[PublishedEdition | PublishedCollection | SubscriptionRecord] = [
             *self.editions.values(),
             *self.catalogues.values(),
+            *self.listings,
         ]
-        holders += [listing for edition in self.editions.values() for listing in edition.listings]
         holders += [listing for edition in self.editions.values() for listing in edition.retired or ()]
         digests = [holder.document for holder in holders] + [one.reduced for one in self.editions.values()]
         listings = (one for one in holders if isinstance(one, PublishedCollection))
@@ -277,14 +284,26 @@ class LibrarySnapshot:
         """Returns the paths that have a transfer's schedule, including those that it no longer holds."""
         return [path for path, one in self.schedules.items() if one.transfer == id]
 
+    def record_at(self, root: str | Path) -> SharedPathRecord:
+        """Returns a real path's record, which is empty if the home has none."""
+        return self.paths.get(hashed_record_key(root), SharedPathRecord())
+
     def issued_links_of_path(self, root: str) -> tuple[IssuedLink, ...]:
-        path = self.paths.get(hashed_record_key(root))
-        return path.links if path else ()
+        return self.record_at(root).links
 
     def own_exclusion_patterns(self, root: str) -> set[str]:
         """Returns a path's own exclusion patterns, without those of folders above or inside it."""
-        rules = self.paths.get(hashed_record_key(root), SharedPathRecord()).rules
+        rules = self.record_at(root).rules
         return {*filter(None, (rules and rules.exclude) or ())}
+
+    def exclusions_in_force(self, root: str, transfer: str | None = None) -> EffectiveExclusionRules:
+        """These last until a request has been carried out, even if it lifts them."""
+        own = FileSelectionRules(exclude=tuple(sorted(self.own_exclusion_patterns(root))))
+        return self.effective_rules(root, own, transfer)
+
+    def rules_after(self, root: str, asked: FileSelectionRules) -> EffectiveExclusionRules:
+        stored = self.record_at(root).rules or KEEP_STORED_RULES
+        return self.effective_rules(root, asked.applied_on_top_of(stored))
 
     def effective_rules(
         self, root: str, own: FileSelectionRules, transfer: str | None = None, *, as_proposed: bool = False
@@ -299,9 +318,7 @@ class LibrarySnapshot:
             self.transfers if transfer is None else [transfer],
         )
         top, others, barred_by = components(root), [], []
-        waivers = (
-            self.paths.get(hashed_record_key(root), SharedPathRecord()).with_pending_rules_of(proposer).waived
-        )
+        waivers = self.record_at(root).with_pending_rules_of(proposer).waived
         waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self.related_paths(root).items():
             rules, other, patterns = (

@@ -53,8 +53,7 @@ def newly_excluded_contents(
     As in `find_withdrawals`, content that the request keeps under another of the download's names is not
     withdrawn.
     """
-    known = path.copied if (path := choices.paths.get(hashed_record_key(root))) else ()
-    contents = {file.content for file in files.difference(known) if file.content}
+    contents = {file.content for file in files.difference(choices.record_at(root).copied) if file.content}
     sizes = {*map(size_of, contents)}
     copies, top = _copies_near(Path(root), selection) if contents else (), components(root)
     names = {components(str(copy.path)) + file.path for copy, _ in copies for file in copy.manifest.files}

@@ -6,9 +6,9 @@ from pathlib import Path
 
 from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_COVER_SOURCE_IMAGE_BYTES, make_cover_thumbnail
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition, SharedPathRecord, hashed_record_key
+from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.manifest import shown
-from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, EntryKind, FileSelectionRules, to_manifest_names
+from lanternfish.store import LOCAL_DISK, EntryKind, FileSelectionRules, to_manifest_names
 from lanternfish.store.disk import FileStat
 
 # The most verdicts on pictures that are kept. Beyond this, a repeated preview decodes a picture again.
@@ -29,7 +29,6 @@ def describe_unfit_cover(path: str, cover: str, cause: object) -> str:
 def cover_fault(choices: LibrarySnapshot, path: str, cover: str, asked: FileSelectionRules) -> str | None:
     """Says why a file cannot be a path's cover once the `asked` rules apply, or returns None if it can."""
     place = root = LOCAL_DISK.resolve(Path(path))
-    record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     try:
         is_its_own_cover = root.is_file() and folded(cover) == folded(Path(path).name)
         for part in () if is_its_own_cover else cover.split("/"):
@@ -39,7 +38,7 @@ def cover_fault(choices: LibrarySnapshot, path: str, cover: str, asked: FileSele
                 return f"{shown(Path(path).name)} has no file '{name}', so {name} cannot be the cover"
             place /= names[0]
         stat, cause = LOCAL_DISK.stat(place), None
-        rules = choices.effective_rules(str(root), asked.applied_on_top_of(record.rules or KEEP_STORED_RULES))
+        rules = choices.rules_after(str(root), asked)
         parts = to_manifest_names(place.relative_to(root).parts)
         if not (stat and stat.kind is EntryKind.FILE) or rules.omits_path(parts):
             cause = NOT_SHARED

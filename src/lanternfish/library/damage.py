@@ -14,7 +14,6 @@ from lanternfish.library.contents import ContentId, content_of_hashed, read_cont
 from lanternfish.library.database import Database
 from lanternfish.library.known_files import KnownFiles
 from lanternfish.library.questions import CODE_SEPARATOR, damage_question
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -56,7 +55,7 @@ def survey_files(database: Database, choices: LibrarySnapshot, root: str, select
 
 def hashes_of_latest_link(database: Database, choices: LibrarySnapshot, root: str) -> HashesByPath:
     """Returns the record that stands in for a path's hash cache, even if the link has been removed."""
-    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    path = choices.record_at(root)
     document = path.removed_document or next((one.document for one in path.links), None)
     return database.file_hashes_of_link(document) if document else {}
 

@@ -14,7 +14,6 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.damage import Survey
 from lanternfish.library.excluded_files import ExcludedFiles
-from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.questions import Difference
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
@@ -69,11 +68,6 @@ class Comparer:
             and not any((root / name).is_relative_to(place) for name in previous)
         ]
 
-    def _old_rules(self, id: str, root: str) -> EffectiveExclusionRules:
-        """The rules that stay in force until the request has been carried out, even if it lifts them."""
-        own = FileSelectionRules(exclude=tuple(self._draft.own_exclusion_patterns(root)))
-        return self._draft.effective_rules(root, own, id)
-
     def unchanged_link(
         self, cache: Path, id: str, root: str, selected: FilesSelectedFromPath, document: str | None
     ) -> str | None:
@@ -88,7 +82,7 @@ class Comparer:
         if last.files != state_of_files(cache, Path(root), selected.selection.digest()):
             return None
         if self._draft.exclusion_rules_by_path:
-            old = self._old_rules(id, root)
+            old = self._draft.exclusions_in_force(root, id)
             if old.barred_by or (old.has_patterns and any(map(old.excludes, files))):
                 return None
         if self._withdrawn and any(stat.size in self._withdrawn_sizes for stat in files.values()):
@@ -111,7 +105,7 @@ class Comparer:
 
         Unless `is_strict`, the request has the home's first exclusion, of which no file can be a later copy.
         """
-        old_rules, (rules, selection, _) = self._old_rules(id, root), selected
+        old_rules, (rules, selection, _) = self._draft.exclusions_in_force(root, id), selected
         stamps, differences, released, absent = [], [], [], dict(previous)
         left_out = self._left_out_of(top := Path(root), {} if lists_all else previous)
         for parts, stat in sorted(selection.files.items()):

@@ -306,8 +306,7 @@ def commit_published_edition(
             )
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
-        former = draft.published_edition.listings if draft.published_edition else ()
-        taken_back.record(draft, {one.root for one in former} - {one.root for one in listings})
+        taken_back.record(draft, {one.root for one in draft.listings} - {one.root for one in listings})
         draft.editions[SINGLE_ROW_KEY] = PublishedEdition(
             str(signer.uri),
             pointer.encode(),

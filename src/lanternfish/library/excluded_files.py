@@ -69,7 +69,7 @@ class ExcludedFiles:
             return False
         content = read_content(file, stat)
         givers = origins - self._choices.current_settings.taken_back.keys() | {root}
-        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in givers))
+        paths = map(self._choices.record_at, givers)
         return content not in self._listed_contents and not any(
             content in self._contents_of(link.document) for path in paths for link in path.links[:1]
         )
@@ -121,8 +121,8 @@ class ExcludedFiles:
 
     def _notes_of(self, root: str) -> list[_Note]:
         if root not in self._notes:
-            path = self._choices.paths.get(hashed_record_key(root))
-            content = path and path.excluded_files and self._database.load_document(path.excluded_files)
+            document = self._choices.record_at(root).excluded_files
+            content = document and self._database.load_document(document)
             self._notes[root] = msgspec.msgpack.decode(content, type=list[_Note]) if content else []
         return self._notes[root]
 

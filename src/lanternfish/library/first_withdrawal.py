@@ -160,16 +160,15 @@ def _paths_of(
     choices: LibrarySnapshot, request: ShareRequest | PublishCatalogueRequest, follows_links: bool = False
 ) -> Iterator[tuple[str, str, bool]]:
     """Yields each path of a request, its real path as the records know it, and whether it is named."""
-    listings = choices.published_edition.listings if choices.published_edition else ()
     roots = {path: root for one in choices.transfers.values() for path, root in one.roots.items()}
-    roots |= {one.path: one.root for one in listings}
+    roots |= {one.path: one.root for one in choices.listings}
     if isinstance(request, ShareRequest):
         named, kept, without = {request.path: None}, [], []
     else:
         folders = {*map(_spelled_out, request.subfolders)}
-        inner = (one.path for one in listings if os.path.dirname(one.path) in folders)
+        inner = (one.path for one in choices.listings if os.path.dirname(one.path) in folders)
         named = dict.fromkeys((*inner, *map(_spelled_out, request.paths)))
-        kept = [one.path for one in listings if request.keep]
+        kept = [one.path for one in choices.listings if request.keep]
         named = named if request.paths or folders else dict.fromkeys(kept)
         without = [*map(_spelled_out, request.without)]
     for path in dict.fromkeys((*kept, *named)):
@@ -206,7 +205,7 @@ def _spelled_out(path: str) -> str:
 
 def _contents_staying(database: Database, draft: LibrarySnapshot, root: str) -> Iterator[bytes]:
     """Yields the content that a path's latest link has under names which are not excluded."""
-    rules = draft.effective_rules(root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))))
+    rules = draft.exclusions_in_force(root)
     for issued in draft.issued_links_of_path(root)[:1]:
         for name, file in database.file_hashes_of_link(issued.document).items():
             if not (name and rules.excludes(tuple(name.split("/")))):

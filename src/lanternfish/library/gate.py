@@ -14,7 +14,6 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_id
 from lanternfish.library.records import hashed_record_key
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store import FileSelectionRules
 
 # Beyond this, the oldest verdict is worked out again. It is more than a home's mirrors may list.
 MAX_REMEMBERED_VERDICTS = 150_000
@@ -82,7 +81,7 @@ class Gate:
     def _has_ended_by_withdrawal(self, link: str) -> bool:
         """The list of files of a hidden link that has ended is never looked up, and so cannot be searched."""
         roots = self._roots_by_past_link.get(hashed_record_key(link), ())
-        paths = [*filter(None, (self._choices.paths.get(hashed_record_key(root)) for root in roots))]
+        paths = [*map(self._choices.record_at, roots)]
         is_served = any(link in path.issued_links() for path in paths)
         return not is_served and any(path.has_been_anonymous and path.withdrawn for path in paths)
 
@@ -140,8 +139,7 @@ class Gate:
         choices, originals = self._choices, self._roots_by_past_link.get(hashed_record_key(item.link), ())
         # An exclusion of a whole copy is ignored, since it only keeps that folder out of a share.
         for place in (*item.places, *originals) if manifest.is_folder else ():
-            own = FileSelectionRules(exclude=tuple(choices.own_exclusion_patterns(place)))
-            rules = choices.effective_rules(place, own)
+            rules = choices.exclusions_in_force(place)
             for file in manifest.files if rules.has_patterns else ():
                 if rules.excludes(file.path):
                     return "/".join(file.path)
@@ -164,7 +162,7 @@ class Gate:
                 roots.setdefault(link, []).extend(filter(None, [path.root]))
         # A listed collection has brought along the exclusions of its former places, and may have lifted them.
         listed: dict[str, list[str]] = {}
-        for one in edition.listings if (edition := self._choices.published_edition) else ():
+        for one in self._choices.listings:
             listed.setdefault(hashed_record_key(one.link), []).append(one.root)
         return roots | listed
 

@@ -40,7 +40,7 @@ class StoredInventory(NamedTuple):
 
 def load_inventory(database: Database, choices: LibrarySnapshot, root: str, *typed: str) -> StoredInventory:
     """Reads only the home. `typed` has the ways in which the caller has spelled the real path `root`."""
-    record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    record = choices.record_at(root)
     if record.inventory:
         content = database.load_document(record.inventory)
         stored = msgspec.msgpack.decode(content, type=Inventory) if content else LOST_INVENTORY
@@ -79,7 +79,7 @@ def store_inventory(database: Database, draft: LibrarySnapshot, old: StoredInven
 
 def convert_earlier_record(database: Database, draft: LibrarySnapshot, root: str, typed: str) -> None:
     """Stores what an earlier release knew of a path's files. Call this in a transaction that may move it."""
-    if not draft.paths.get(hashed_record_key(root), SharedPathRecord()).inventory:
+    if not draft.record_at(root).inventory:
         old = load_inventory(database, draft, root, typed)
         if old.inventory:
             store_inventory(database, draft, old, old.inventory)

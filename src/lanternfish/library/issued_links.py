@@ -11,7 +11,7 @@ from lanternfish.library.damage import by_place, contradicted_records, hashes_of
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.link_documents import make_issued_link_record, rebuild_legacy_link
-from lanternfish.library.records import IssuedLink, SharedPathRecord, hashed_record_key
+from lanternfish.library.records import IssuedLink, hashed_record_key
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules, LocalCollection, SharedPath
 from lanternfish.store.hashes import cached_paths_overlapping, restore_cached_hashes
@@ -58,15 +58,13 @@ def last_shared_manifest_and_rules(
         return None, None
     restore_cache(library, root)
     shared_path = load_issued_link(library.database, root, known.links[0].document) if known.links else None
-    return shared_path.manifest if shared_path else None, choices.effective_rules(
-        root, known.rules or KEEP_STORED_RULES
-    )
+    return shared_path.manifest if shared_path else None, choices.rules_after(root, KEEP_STORED_RULES)
 
 
 def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
     """Yields the manifests of a path's links other than the latest."""
     root = str(LOCAL_DISK.resolve(path))
-    record = library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    record = library.database.choices.record_at(root)
     for issued in record.links[1:]:
         if shared_path := load_issued_link(library.database, root, issued.document):
             yield shared_path.manifest

@@ -9,12 +9,9 @@ invitation again adds them.
 import os
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from lanternfish.archive.invitation import INVITATION_PREFIX, Invitation
 from lanternfish.directory import Network
 from lanternfish.library.library import Library, add_subscription
-from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, mentions_scheme
 from lanternfish.runtime.errors import Refused
@@ -64,13 +61,8 @@ def join_by_invitation(
             for uri in invitation.catalogues:
                 add_subscription(draft, str(uri))
             # A later invitation to the same network may add catalogues, but it does not rename the network.
-            if (
-                not (settings := draft.current_settings).federation_name_for_network(network.digest)
-                and invitation.name
-            ):
-                draft.settings[SINGLE_ROW_KEY] = replace(
-                    settings, invited_by=(network.digest, invitation.name)
-                )
+            if invitation.name and not draft.current_settings.federation_name_for_network(network.digest):
+                draft.change_settings(invited_by=(network.digest, invitation.name))
             if leave:
                 library.database.restamp("unconfirmed" if library.database.is_unconfirmed else "confirmed")
             if current != network or not path.exists():

@@ -11,14 +11,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import replace
-
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, key_generation_of_version
 from lanternfish.archive.signer import ENCODED_SIGNER_BYTES, CatalogueSigner
 from lanternfish.crypto import derive_key
 from lanternfish.library.database import Database
-from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import BackUpCatalogueKey
 from lanternfish.library.rollback import RECORD_NAME, network_of
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -75,8 +72,7 @@ def signer_for_publishing(database: Database) -> CatalogueSigner:
     if not has_catalogue_key(home := database.home):
         link = str(CatalogueUri.from_secret_key(secret := os.urandom(SECRET_BYTES)))
         with database.transaction() as draft:
-            settings = replace(draft.current_settings, made_key=link, restored_since_signing=False)
-            draft.settings[SINGLE_ROW_KEY] = settings
+            draft.change_settings(made_key=link, restored_since_signing=False)
         home.write_file_atomically(f"{CATALOGUE_KEY_NAME}.key", secret.hex() + "\n")
     return load_or_create_signer(home)
 
@@ -193,7 +189,7 @@ def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[
             _read_master_key(backup)
         except Refused:
             raise Refused(f"{shown(backup)} is damaged. Delete it, or choose another folder.") from None
-        draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, key_backup=str(backup))
+        draft.change_settings(key_backup=str(backup))
     return describe_catalogue_key(database)
 
 

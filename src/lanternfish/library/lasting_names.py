@@ -5,7 +5,6 @@ been cited leads to the same collection or to none, until its publisher says oth
 """
 
 import os
-import unicodedata
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import count
@@ -13,7 +12,7 @@ from itertools import count
 from lanternfish.archive.catalogue import MAX_NAME_CHARACTERS
 from lanternfish.library.succession import Succession
 from lanternfish.manifest import shown
-from lanternfish.manifest.names import invalid_name_reason
+from lanternfish.manifest.names import composed, invalid_name_reason
 from lanternfish.runtime.errors import Refused
 
 
@@ -25,35 +24,35 @@ def choose_lasting_names(
     holders: dict[str, str] = {}
 
     def claim(path: str, name: str) -> bool:
-        if is_free := holders.setdefault(_composed(name), path) == path:
+        if is_free := holders.setdefault(composed(name), path) == path:
             chosen[path] = name
         return is_free
 
     # Earlier releases listed namesakes, and nobody can tell which of them was cited.
     bearers = Counter(
-        name for name, _ in {(_composed(one.lasting_names[0]), one.link) for one in succession.listed}
+        name for name, _ in {(composed(one.lasting_names[0]), one.link) for one in succession.listed}
     )
     listed, owners = {one.key for one in succession.listed}, dict[str, set[str]]()
     for one in (*succession.listed, *succession.retired):
         for name in one.lasting_names:
-            owners.setdefault(_composed(name), set()).add(one.key)
+            owners.setdefault(composed(name), set()).add(one.key)
 
     def is_its_own(path: str, name: str) -> bool:
         before = succession.predecessors.get(path)
-        return owners.get(_composed(name), set()) <= {before and before.key}
+        return owners.get(composed(name), set()) <= {before and before.key}
 
     unstated = [path for path in paths if path not in stated]
     for path in unstated:
         if before := succession.predecessors.get(path):
             name = before.lasting_names[0]
-            is_sole = bearers[_composed(name)] == 1 if before.key in listed else is_its_own(path, name)
+            is_sole = bearers[composed(name)] == 1 if before.key in listed else is_its_own(path, name)
             if is_sole:
                 claim(path, name)
     for path in filter(stated.__contains__, paths):
         if fault := invalid_name_reason(name := stated[path]):
             raise Refused(f"'{shown(name)}' cannot be the name in a lasting link, since it {fault}.")
         if not claim(path, name):
-            holder = shown(holders[_composed(name)])
+            holder = shown(holders[composed(name)])
             raise Refused(f"The lasting link of {holder} has the name '{name}'. Give that one another too.")
     for path in unstated:
         if path not in chosen and is_its_own(path, name := os.path.basename(path)):
@@ -73,7 +72,7 @@ def describe_new_names(succession: Succession, chosen: Mapping[str, str]) -> lis
     remarks = []
     for path, name in chosen.items():
         before, own = succession.predecessors.get(path), os.path.basename(path)
-        if before and _composed(old := before.lasting_names[0]) != _composed(name):
+        if before and composed(old := before.lasting_names[0]) != composed(name):
             remarks.append(
                 f"The lasting link of {shown(path)} now ends in '{shown(name)}', and not in '{shown(old)}'."
             )
@@ -83,7 +82,3 @@ def describe_new_names(succession: Succession, chosen: Mapping[str, str]) -> lis
                 f" has been listed as '{shown(own)}'."
             )
     return remarks
-
-
-def _composed(name: str) -> str:
-    return unicodedata.normalize("NFC", name)

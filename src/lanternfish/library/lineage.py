@@ -7,8 +7,6 @@ files that this home does not know to be private.
 
 from collections.abc import Collection
 
-from msgspec.structs import replace
-
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import (
     CatalogueUri,
@@ -19,7 +17,7 @@ from lanternfish.archive.pointer import (
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
-from lanternfish.library.records import SINGLE_ROW_KEY, Transfer, hashed_record_key
+from lanternfish.library.records import Transfer, hashed_record_key
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -35,7 +33,7 @@ def last_published_catalogue(database: Database) -> Catalogue | None:
     choices = database.read_snapshot()
     while edition := choices.published_edition:
         # Another process may sign the next edition meanwhile, which deletes this one's document.
-        found = _load(database, edition.document)
+        found = SubscriptionTable(database).load_edition(edition.document)
         if found or (choices := database.read_snapshot()).published_edition == edition:
             return found
     if not has_catalogue_key(database.home):
@@ -45,7 +43,7 @@ def last_published_catalogue(database: Database) -> Catalogue | None:
     signer = load_or_create_signer(database.home)
     held = choices.catalogues.get(str(signer.uri))
     if held and held.version and key_generation_of_version(held.version) in (0, signer.generation):
-        return _load(database, held.document)
+        return SubscriptionTable(database).load_edition(held.document)
     return None
 
 
@@ -72,7 +70,7 @@ def find_newer_edition(database: Database, choices: LibrarySnapshot) -> SignedEd
     if not choices.published_edition and held.version == newest.version:
         # An earlier release kept no record of its edition, but it did record the links that it issued.
         issued = {hashed_record_key(one.link) for path in choices.paths.values() for one in path.links}
-        catalogue = _load(database, held.document)
+        catalogue = SubscriptionTable(database).load_edition(held.document)
         if catalogue and issued >= {hashed_record_key(item.link) for item in catalogue.collections}:
             return None
     return newest
@@ -104,9 +102,7 @@ def require_consent_to_sign(database: Database, draft: LibrarySnapshot, transfer
         raise Refused(f"{describe_missing_history(database, draft, transfer.roots.values())} {_ASK_AGAIN}")
     if newer:
         draft.mark_as_having_excluded()
-    settings = draft.current_settings
-    if settings.made_key or settings.restored_since_signing:
-        draft.settings[SINGLE_ROW_KEY] = replace(settings, made_key=None, restored_since_signing=False)
+    draft.change_settings(made_key=None, restored_since_signing=False)
 
 
 def describe_missing_history(database: Database, choices: LibrarySnapshot, roots: Collection[str]) -> str:
@@ -162,7 +158,3 @@ def describe_unlisted_later_folders(choices: LibrarySnapshot, roots: Collection[
 
 def refusal_for_newer_edition(newer: SignedEditionPointer) -> Refused:
     return Refused(f"{describe_newer_edition(newer)} {_ASK_AGAIN}")
-
-
-def _load(database: Database, document: str | None) -> Catalogue | None:
-    return SubscriptionTable(database).load_edition(document)

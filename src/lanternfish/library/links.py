@@ -122,8 +122,8 @@ def recall_unchanged_paths(
     assert not isinstance(transfer.request, DownloadRequest | MirrorCatalogueRequest)
     choices, found = library.database.read_snapshot(), {}
     for path, root in transfer.roots.items():
-        record = choices.paths.get(hashed_record_key(root))
-        if not (record and record.links and (last := record.last_scan)):
+        record = choices.record_at(root)
+        if not (record.links and (last := record.last_scan)):
             continue
         latest = record.links[0]
         if (latest.link, latest.name) != (transfer.unchanged.get(root), components(path)[-1]):
@@ -203,12 +203,12 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
             approval = approval_of(earlier[approved].file_hashes() if approved in earlier else {})
             require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), approval, expected)
     else:
-        _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
+        _require_nothing_new(choices.record_at(root), earlier.values(), shared_path)
     withdraw_consent_to_repair(shared_path, earlier.get(links[0].link) if links else None)
     download = download_reached_by(Path(path))
     remarks = [*(lasting := describe_omissions(shared_path))]
     manifest = shared_path.manifest
-    if choices.paths.get(hashed_record_key(root), SharedPathRecord()).copy_hold:
+    if choices.record_at(root).copy_hold:
         # Only the new link's files have been confirmed, and an earlier link may also have hidden ones.
         excluded |= {link for link, one in earlier.items() if not {*one.manifest.files} <= {*manifest.files}}
     whole = {one.link: False for one in links}
@@ -265,11 +265,9 @@ def _refuse_if_overtaken(path: str, asked: FileSelectionRules, rules: FileSelect
         )
 
 
-def _require_nothing_new(
-    path: SharedPathRecord | None, earlier: Iterable[SharedPath], found: SharedPath
-) -> None:
+def _require_nothing_new(path: SharedPathRecord, earlier: Iterable[SharedPath], found: SharedPath) -> None:
     """Holds an earlier release's request, which has no list of approved files, to what it had given out."""
-    if not (path and hashed_record_key(str(found.manifest.uri)) in path.past_links):
+    if hashed_record_key(str(found.manifest.uri)) not in path.past_links:
         known = {file for one in earlier for file in one.manifest.files}
         if new := [file.path for file in found.manifest.files if file not in known]:
             raise Refused(
@@ -309,8 +307,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         if one.link != new.link and one.link not in reading.excluded
     ]
     best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS_PER_PATH - 1]
-    listings = draft.published_edition.listings if draft.published_edition else ()
-    kept = [one for one in others if one in best or any(one.link == listing.link for listing in listings)]
+    kept = [one for one in others if one in best or any(one.link == its.link for its in draft.listings)]
     path = replace(
         path, links=(replace(new, listed=was_listed or not isinstance(request, ShareRequest)), *kept)
     )
@@ -377,10 +374,6 @@ def _follow_up_request(library: Library, transfer: Transfer, *readings: ScannedP
         # The link is committed, so this must not fail. Its seed records the kind too, before it serves.
         with contextlib.suppress(OSError, Refused):
             library.roles.acquire(*filter(None, [seeder_visibility_of(transfer.request)]))()
-
-
-def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
-    commit_shares(library, [(id, transfer, reading)])
 
 
 def commit_shares(library: Library, shares: list[tuple[str, Transfer, ScannedPath]]) -> None:

@@ -280,7 +280,7 @@ class _LegacyImporter:
 
         Returns whether its link can still be served.
         """
-        known = self.choices.paths.get(hashed_record_key(root), SharedPathRecord()).with_root_path(root)
+        known = self.choices.record_at(root).with_root_path(root)
         if known.has_early_link and (early := rebuild_legacy_link(self._cache, path)):
             issued = make_issued_link_record(early, old.public, self._add_document)
             known = replace(known, links=(issued,), has_early_link=False)

@@ -18,7 +18,7 @@ from lanternfish import system
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database, Rehearsal
 from lanternfish.library.path_table import parents, rebased
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.relocation import Move, relocate, relocate_transfers
 from lanternfish.library.requests import Moves, PublishCatalogueRequest, ShareRequest, TransferRequest
 from lanternfish.library.validation import absolute_path, errors_as_refusals, require_readable_path
@@ -87,9 +87,7 @@ def locate_inner_paths(database: Database, roots: Collection[str]) -> None:
         if found := [folder for folder in folders if hashed_record_key(folder) in keys]:
             with database.transaction() as draft:
                 for folder in found:
-                    draft.paths[hashed_record_key(folder)] = draft.paths.get(
-                        hashed_record_key(folder), SharedPathRecord()
-                    ).with_root_path(folder)
+                    draft.paths[hashed_record_key(folder)] = draft.record_at(folder).with_root_path(folder)
 
 
 def _commit(database: Database, find: Callable[[LibrarySnapshot], list[Move]]) -> None:
@@ -99,7 +97,7 @@ def _commit(database: Database, find: Callable[[LibrarySnapshot], list[Move]]) -
     whole = database.with_daemon_tables()
     while moves := find(seen := whole.read_snapshot()):
         with whole.transaction() as draft:
-            if any(_record(draft, one.root) != _record(seen, one.root) for one in moves):
+            if any(draft.record_at(one.root) != seen.record_at(one.root) for one in moves):
                 continue  # Another command may have made the move meanwhile.
             for one in moves:
                 convert_earlier_record(whole, draft, one.root, one.place)
@@ -117,7 +115,7 @@ def _commit(database: Database, find: Callable[[LibrarySnapshot], list[Move]]) -
 def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) -> list[Move]:
     # The inode number tells a command that is run again from a second exchange of the same two names.
     origin = old, LOCAL_DISK.inode_and_ctime(Path(_real(new)))[0]
-    arrived = [one for root in _found_at(choices, new) if (one := _record(choices, root).moved_from)]
+    arrived = [one for root in _found_at(choices, new) if (one := choices.record_at(root).moved_from)]
     if origin in arrived:
         return []
     found = _found_at(choices, top := old) or _found_at(choices, top := _real(old))
@@ -145,7 +143,7 @@ def _require_whole_exchange(choices: LibrarySnapshot, moves: Mapping[str, Move],
 
     That one's exclusions could be meant for either collection, and only their owner knows which.
     """
-    listed = {one.root: one.link for edition in choices.editions.values() for one in edition.listings}
+    listed = {one.root: one.link for one in choices.listings}
     others = {*listed, *(one.root for one in choices.retired_collections())} - moves.keys() - gone
     for move in (one for one in moves.values() if one.root in listed and one.new_root in others):
         is_another = move.new_root in listed and listed[move.new_root] != listed[move.root]  # Not its copy.
@@ -234,7 +232,7 @@ def _would_hide_a_record(database: Database, choices: LibrarySnapshot, move: Mov
     """Whether the folder to which a place now leads has links or files that its collection lacks."""
     from lanternfish.library.inventories import load_inventory
 
-    there, own = (_record(choices, one) for one in (move.new_root, move.root))
+    there, own = (choices.record_at(one) for one in (move.new_root, move.root))
     if any(hashed_record_key(one.link) not in own.past_links for one in there.links):
         return True
     if not (found := load_inventory(database, choices, move.new_root, move.new_root).inventory):
@@ -251,16 +249,10 @@ def _paths_of(request: ShareRequest | PublishCatalogueRequest, database: Databas
     for path in typed:
         with contextlib.suppress(Refused):
             paths.append(absolute_path(path))
-    if isinstance(request, PublishCatalogueRequest) and (
-        edition := database.read_snapshot().published_edition
-    ):
-        listed = (one.path for one in edition.listings if one.path not in request.without)
+    if isinstance(request, PublishCatalogueRequest):
+        listed = (one.path for one in database.read_snapshot().listings if one.path not in request.without)
         paths += [one for one in listed if request.keep or os.path.dirname(one) in request.subfolders]
     return paths
-
-
-def _record(choices: LibrarySnapshot, root: str) -> SharedPathRecord:
-    return choices.paths.get(hashed_record_key(root), SharedPathRecord())
 
 
 def _real(path: str) -> str:

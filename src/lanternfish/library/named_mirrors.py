@@ -2,10 +2,7 @@
 
 import re
 
-from msgspec.structs import replace
-
 from lanternfish.library.database import Database
-from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import NameMirror
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.runtime.errors import Refused
@@ -28,4 +25,4 @@ def name_mirror(database: Database, request: NameMirror) -> None:
             raise Refused("You have not named that mirror. See `lanternfish catalogue mirrors`.")
         if len(named) > MAX_NAMED_MIRRORS:
             raise Refused(f"You have already named {MAX_NAMED_MIRRORS} mirrors. Forget one of them first.")
-        draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, named_mirrors=named)
+        draft.change_settings(named_mirrors=named)

@@ -1,7 +1,5 @@
 """Works out a shared path's exclusion rules, and applies the changes that a request makes to them."""
 
-from typing import TYPE_CHECKING
-
 from msgspec.structs import replace
 
 from lanternfish.library.choices import LibrarySnapshot
@@ -9,7 +7,6 @@ from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules, combine_rules_strictly
 from lanternfish.library.records import (
     PendingExclusionRules,
-    SharedPathRecord,
     Transfer,
     hashed_record_key,
 )
@@ -24,10 +21,6 @@ from lanternfish.store import (
     KEEP_STORED_RULES,
     FileSelectionRules,
 )
-
-if TYPE_CHECKING:
-    pass
-
 
 # The most overrides of outer folders' exclusions that are stored for one path. Each command that runs without
 # the daemon leaves its own, and the oldest are dropped.
@@ -96,7 +89,7 @@ def _propose(
     """
     wanted = merged_rules_for_path(database, draft, root, asked)
     path = replace(
-        draft.paths.get(hashed_record_key(root), SharedPathRecord()).with_root_path(root),
+        draft.record_at(root).with_root_path(root),
         proposal=None,
         doubted=False,
     )

@@ -21,7 +21,6 @@ from lanternfish.library.described_files import FileFinder, merged
 from lanternfish.library.descriptions import as_description
 from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.lineage import links_allowed_elsewhere
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -70,7 +69,7 @@ def interpret_publication(
     symbolic links, is listed once, under the first path.
     """
     choices = choices or database.read_snapshot()
-    listings = choices.published_edition.listings if choices.published_edition else ()
+    listings = choices.listings
     listed = [listing.path for listing in listings]
     unsigned = _unsigned_request(request, choices)
     if request.keep and not choices.published_edition:
@@ -235,8 +234,7 @@ def _describe_file(
 
 
 def _is_empty(choices: LibrarySnapshot, root: str, asked: FileSelectionRules) -> bool:
-    stored = choices.paths.get(hashed_record_key(root), SharedPathRecord()).rules or KEEP_STORED_RULES
-    rules = choices.effective_rules(root, asked.applied_on_top_of(stored))
+    rules = choices.rules_after(root, asked)
     with contextlib.suppress(OSError, StoreError):  # The review reports these.
         found = select_files_to_share(LOCAL_DISK, Path(root), rules)
         return bool(rules.barred_by) or not (found.files or found.unacceptable)

@@ -169,9 +169,7 @@ def _relocate_edition(before: LibrarySnapshot, draft: LibrarySnapshot, moves: Ma
         unsigned = unsigned[0], _with_paths(unsigned[1], paths)
     ends = {hashed_record_key(root) for one in moves.values() if one.origin for root in one[:2]}
     counts = settings.moves | {key: settings.moves.get(key, 0) + 1 for key in sorted(ends)}
-    changed = replace(settings, taken_back=taken_back, unsigned_publication=unsigned, moves=counts)
-    if changed != settings:
-        draft.settings[SINGLE_ROW_KEY] = changed
+    draft.change_settings(taken_back=taken_back, unsigned_publication=unsigned, moves=counts)
 
 
 def _differing_tops(move: Move) -> tuple[str, str]:

@@ -2,14 +2,11 @@
 
 from typing import Any, NamedTuple
 
-from msgspec.structs import replace
-
 from lanternfish.directory import Network
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.guard import UNPROVEN_FILE
 from lanternfish.library.home_kind import kind_of_home
 from lanternfish.library.library import Library
-from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -114,9 +111,9 @@ def confirm_home(library: Library, *, up_to_date: bool = False) -> HomeSummary:
     if ends_doubt or not is_confirmed:
         with errors_as_refusals(), library.using_reserve(), database.transaction() as draft:
             if ends_doubt:
-                draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, restored_at=0)
+                draft.change_settings(restored_at=0)
             if not is_confirmed:
-                draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, restored_since_signing=True)
+                draft.change_settings(restored_since_signing=True)
             if database.guard.standing == "adrift":
                 raise Refused(LEFT_NETWORK_MESSAGE)
             if _may_be_an_old_backup(library) and not up_to_date:

@@ -55,7 +55,6 @@ from lanternfish.library.questions import (
 from lanternfish.library.records import (
     CopiedFile,
     PublishedCollection,
-    SharedPathRecord,
     Transfer,
     hashed_record_key,
 )
@@ -225,7 +224,7 @@ class _Asker:
         self._answers = {code for one in self._stated for code in (one.confirm or "").split(CODE_SEPARATOR)}
         self._named = _files_named_by(self._stated, transfers)
         self._destroyed = {root: self._destroyed_files(root) for root in transfers}
-        self._listings = {one.root: one for last in before.editions.values() for one in last.listings}
+        self._listings = {one.root: one for one in before.listings}
         self._newer = lineage.find_newer_edition(database, before)
         self._cannot_sign = bool(publication) and not lineage.may_sign_unasked(database, before)
         held = {path.root for path in before.restricted_paths().values() if path.copy_hold}
@@ -260,7 +259,7 @@ class _Asker:
             # An agreement to share is no agreement to publish, and either lapses with the next edition.
             purpose = type(request).__name__, edition and edition.number, self._warning
             digest = functools.cache(functools.partial(digest_of, purpose, found.differences))
-            earlier = self._before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed
+            earlier = self._before.record_at(root).agreed
             if not (earlier and earlier == digest()):
                 is_waived = request.all_new_files and may_waive and not _has_had_exclusions(self._draft, root)
                 if files := self._needing_code(root, found, is_strict, is_waived):
@@ -475,7 +474,7 @@ def _quoted(path: str | Path) -> str:
 
 def _has_had_exclusions(choices: LibrarySnapshot, root: str) -> bool:
     """Whether anything in a path is or was excluded, by its own rules or those of a path above or inside."""
-    own = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    own = choices.record_at(root)
     return any(
         path.has_excluded
         or path.may_exclude()
@@ -504,7 +503,7 @@ def _unanswered_restore(choices: LibrarySnapshot, root: str, selected: FilesSele
 
     A path that the backup does not know may have been shared later, if a file is older than the restore.
     """
-    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    path = choices.record_at(root)
     restored_at = choices.current_settings.restored_at
     if path.held_by_restore or path.past_links or not restored_at:
         return path.held_by_restore

@@ -154,7 +154,7 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
         link, pointer = record.edition or ("", b"")
         own = choices.published_edition
         if link and not own and record.seeded is not None:
-            choices.settings[SINGLE_ROW_KEY] = replace(choices.current_settings, later_catalogue=link)
+            choices.change_settings(later_catalogue=link)
         if own and own.link == link and _version(pointer) > _version(own.pointer):
             _take_on_later_edition(choices, own, record, doubted=doubted)
         followed = choices.catalogues.get(link) if own else None
@@ -205,7 +205,7 @@ def hold_all_seeding(home: Home, choices: LibrarySnapshot) -> None:
     restore = os.urandom(8).hex()
     os.utime(home.path)  # This date is compared with those of files, so it comes from the same clock.
     now = home.path.stat().st_mtime_ns
-    choices.settings[SINGLE_ROW_KEY] = replace(choices.current_settings, restored_at=now)
+    choices.change_settings(restored_at=now)
     for key, path in [*choices.paths.items()]:
         choices.paths[key] = replace(path, copy_hold="found", held_by_restore=restore, agreed=None)
     for id, transfer in choices.transfers.items():

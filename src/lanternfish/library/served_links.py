@@ -12,7 +12,6 @@ from lanternfish.library.database import Database
 from lanternfish.library.issued_links import (
     load_issued_link,
 )
-from lanternfish.library.records import hashed_record_key
 from lanternfish.library.wording import hidden_files_warning, some_names
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import file_name_collision_key
@@ -61,8 +60,8 @@ def excluded_from(manifest: Manifest, rules: FileSelectionRules) -> list[tuple[s
 
 def unshared_file_warnings(shared_path: SharedPath, choices: LibrarySnapshot) -> str | None:
     """Returns warnings about added or hidden files, for a link that is served again without rehashing."""
-    manifest, remarks, path = shared_path.manifest, [], choices.paths.get(hashed_record_key(shared_path.path))
-    rules = choices.effective_rules(str(shared_path.path), (path and path.rules) or KEEP_STORED_RULES)
+    manifest, remarks = shared_path.manifest, []
+    rules = choices.rules_after(str(shared_path.path), KEEP_STORED_RULES)
     ours = {tuple(map(file_name_collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
         there = select_files_to_share(LOCAL_DISK, shared_path.path, rules)

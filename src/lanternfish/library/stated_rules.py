@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from lanternfish.library.database import Database
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import RequestWithExclusionRules
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.library.withdrawals import names_given_out
@@ -73,10 +72,9 @@ def _refuse_to_open_unnamed(
     database: Database, stated: RequestWithExclusionRules, kept: Sequence[str]
 ) -> None:
     def lacks_hidden_files(path: str) -> bool:
-        key = hashed_record_key(LOCAL_DISK.resolve(Path(path)))
-        return not (records.get(key, SharedPathRecord()).rules or KEEP_STORED_RULES).hidden
+        return not (choices.record_at(LOCAL_DISK.resolve(Path(path))).rules or KEEP_STORED_RULES).hidden
 
-    records = database.read_snapshot().paths
+    choices = database.read_snapshot()
     if kept and (stated.lift_exclusions or (stated.hidden and any(map(lacks_hidden_files, kept)))):
         flag = "--lift-exclusions" if stated.lift_exclusions else "--hidden"
         raise Refused(f"Name each folder to which {flag} applies, since it gives more files out.")

@@ -15,18 +15,15 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import content_of_hashed
-from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.link_documents import LinkNameAndFileHashes
 from lanternfish.library.records import (
     SINGLE_ROW_KEY,
     PublishedCollection,
     PublishedEdition,
-    SharedPathRecord,
     hashed_record_key,
 )
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
-from lanternfish.store import FileSelectionRules
 from lanternfish.store.selection import join_truncated
 from lanternfish.wire import Malformed
 
@@ -85,7 +82,7 @@ def _newly_touched_former_links(
     is_narrower: bool,
 ) -> Iterator[str]:
     """No mirror serves a link that has been replaced, but a follower may still seed it."""
-    path = draft.paths.get(hashed_record_key(listing.root), SharedPathRecord())
+    path = draft.record_at(listing.root)
     if len(path.past_links) < 2:
         return
     unlisted = {one.link for one in path.links if not one.listed}
@@ -104,7 +101,7 @@ def counts_by_listed_link(choices: LibrarySnapshot) -> dict[str, int]:
         return {}
     down, counts = {*map(hashed_record_key, edition.taken_down)}, dict[str, int]()
     for one in edition.listings:
-        past = choices.paths.get(hashed_record_key(one.root), SharedPathRecord()).past_links
+        past = choices.record_at(one.root).past_links
         own = down.intersection((*past, *map(hashed_record_key, (one.link, *one.foreign_links))))
         counts[one.link] = max(len(own), counts.get(one.link, 0))
     return counts
@@ -117,14 +114,9 @@ def _has_excluded_file(
     listing: PublishedCollection,
     link: str,
 ) -> bool:
-    def rules_in(snapshot: LibrarySnapshot) -> EffectiveExclusionRules:
-        own = FileSelectionRules(exclude=tuple(sorted(snapshot.own_exclusion_patterns(listing.root))))
-        return snapshot.effective_rules(listing.root, own)
-
-    rules, withdrawn = rules_in(choices), choices.withdrawn_contents
+    rules, withdrawn = choices.exclusions_in_force(listing.root), choices.withdrawn_contents
     # An override counts although the transfer that holds it may be another process's.
-    path = choices.paths.get(hashed_record_key(listing.root))
-    if {*rules.barred_by} - {bar for _, bar in (path.waived if path else ())}:
+    if {*rules.barred_by} - {bar for _, bar in choices.record_at(listing.root).waived}:
         return True
     if not (rules.has_patterns or withdrawn):
         return False
@@ -133,7 +125,7 @@ def _has_excluded_file(
     if not (document and (content := load(document))):
         # Another computer issued it, or its record is damaged. So any new restriction may concern it.
         is_foreign = link != listing.link and not withdrawn <= before.withdrawn_contents
-        return is_foreign or (rules.has_patterns and rules != rules_in(before))
+        return is_foreign or (rules.has_patterns and rules != before.exclusions_in_force(listing.root))
     _, files = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
     return any(
         (name and rules.excludes(tuple(name.split("/")))) or content_of_hashed(file) in withdrawn

@@ -7,12 +7,9 @@ later request may name one again, which counts only if that request is signed. N
 import contextlib
 import os
 from collections.abc import Collection
-from typing import Literal
-
-from msgspec.structs import replace
 
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.library.validation import absolute_path, normalise_share_link
 from lanternfish.runtime.errors import Refused
@@ -27,10 +24,9 @@ def stated_by(request: PublishCatalogueRequest, choices: LibrarySnapshot) -> lis
     for path in (*request.without, *request.left_out):
         with contextlib.suppress(Refused):
             unwanted.add(absolute_path(path))
-    listings = choices.published_edition.listings if choices.published_edition else ()
-    roots = {one.root for one in listings if one.path in unwanted or one.root in unwanted}
+    roots = {one.root for one in choices.listings if one.path in unwanted or one.root in unwanted}
     # A share of the folder must not go on serving what its mirrors have been told to stop.
-    staying = {one.link for one in listings if one.root not in roots}
+    staying = {one.link for one in choices.listings if one.root not in roots}
     for root in sorted(roots - firmly(choices)):
         links += [
             one.link for one in choices.issued_links_of_path(root) if one.listed and one.link not in staying
@@ -44,9 +40,9 @@ def require_older_edition(link: str, choices: LibrarySnapshot) -> str:
     Any other link is refused, because the edition that the user meant to end would still be served.
     """
     key = hashed_record_key(link := normalise_share_link(link))
-    for listing in choices.published_edition.listings if choices.published_edition else ():
-        record = choices.paths.get(hashed_record_key(listing.root))
-        if link in listing.foreign_links or (record and key in record.past_links and link != listing.link):
+    for listing in choices.listings:
+        past = choices.record_at(listing.root).past_links
+        if link in listing.foreign_links or (key in past and link != listing.link):
             return link
     raise Refused(
         f"{link} is not an older edition of a collection in your catalogue, so it cannot be ended."
@@ -55,24 +51,24 @@ def require_older_edition(link: str, choices: LibrarySnapshot) -> str:
 
 
 def record(draft: LibrarySnapshot, subjects: Collection[str]) -> None:
-    _store(draft, {**draft.current_settings.taken_back, **dict.fromkeys(subjects, "firmly")})
+    draft.change_settings(taken_back=draft.current_settings.taken_back | dict.fromkeys(subjects, "firmly"))
 
 
 def note_named_again(draft: LibrarySnapshot, named: Collection[str]) -> None:
     """Lets the request that is being accepted list these, unless a still later one takes them back."""
     known = draft.current_settings.taken_back
-    _store(draft, {one: "unless named" if one in named else "firmly" for one in known})
+    draft.change_settings(taken_back={one: "unless named" if one in named else "firmly" for one in known})
 
 
 def note_issued(draft: LibrarySnapshot, link: str) -> None:
     """Serves an ended link again, since its owner has asked for exactly these files."""
     if link in (known := draft.current_settings.taken_back):
-        _store(draft, {one: how for one, how in known.items() if one != link})
+        draft.change_settings(taken_back={one: how for one, how in known.items() if one != link})
 
 
 def left_out_paths(choices: LibrarySnapshot) -> set[str]:
     """Returns the real paths that only an answer lists again. Release 0.2.0 noted none that it dropped."""
-    listed = {one.root for edition in choices.editions.values() for one in edition.listings}
+    listed = {one.root for one in choices.listings}
     dropped = {one.root for one in choices.retired_collections() if one.root and one.link} - listed
     return dropped.union(filter(os.path.isabs, choices.current_settings.taken_back))
 
@@ -96,9 +92,4 @@ def note_signed(draft: LibrarySnapshot, listed: Collection[str]) -> None:
     kept = (
         one for one in firmly(draft) if one in listed or os.path.isabs(one) or hashed_record_key(one) in known
     )
-    _store(draft, dict.fromkeys(sorted(kept), "firmly"))
-
-
-def _store(draft: LibrarySnapshot, taken_back: dict[str, Literal["firmly", "unless named"]]) -> None:
-    if taken_back != draft.current_settings.taken_back:
-        draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, taken_back=taken_back)
+    draft.change_settings(taken_back=dict.fromkeys(sorted(kept), "firmly"))

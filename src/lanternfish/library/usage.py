@@ -35,8 +35,7 @@ class UsageTotals:
         return {"served_bytes": _rounded(served), "downloads": _rounded(round(served / size)) if size else 0}
 
     def describe_all(self, choices: LibrarySnapshot) -> dict[str, dict[str, int]]:
-        listings = choices.published_edition.listings if choices.published_edition else ()
-        return {listing.path: self.describe(choices, listing) for listing in listings}
+        return {listing.path: self.describe(choices, listing) for listing in choices.listings}
 
 
 def _rounded(number: int) -> int:

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
+from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.manifest.citation import Citation
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import STAGING_FOLDER, StoreError, staging_folder_name
 from lanternfish.store.selection import join_truncated
 
-MAX_NAMES_SHOWN = 3
 LITERAL_NAME_PREFIX = "/"  # A pattern of `only` that begins so has no wildcards.
 
 LinkT = TypeVar("LinkT")

@@ -12,15 +12,17 @@ import dataclasses
 import os
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from pathlib import Path, PurePath
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from lanternfish.archive.inventory import parts_of
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of, split_ids
 from lanternfish.library.database import Database
+from lanternfish.library.path_table import components
 from lanternfish.library.records import SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
 from lanternfish.store import (
@@ -66,8 +68,8 @@ def find_withdrawals(
     for root, (_, selection) in selections.items():
         for issued in before.issued_links_of_path(root)[:1]:
             for name, old in database.file_hashes_of_link(issued.document).items():
-                if (now := selection.files.get(_parts(name))) and now.size == old.size:
-                    place = join_manifest_path(Path(root), *_parts(name))
+                if (now := selection.files.get(parts_of(name))) and now.size == old.size:
+                    place = join_manifest_path(Path(root), *parts_of(name))
                     staying[content_of_hashed(old)].append((place, now, old.modified))
 
     def is_kept(content: ContentId) -> bool:
@@ -90,8 +92,8 @@ def find_withdrawals(
             if holder != root and rules.excludes(parts):
                 found[holder].add(content)
     for root, (rules, selection) in selections.items():
-        own = _load_given_out(database, before.paths.get(hashed_record_key(root), SharedPathRecord()))
-        found[root] |= {content for name, content in own if name and rules.excludes(_parts(name))}
+        own = _load_given_out(database, before.record_at(root))
+        found[root] |= {content for name, content in own if name and rules.excludes(parts_of(name))}
         # An excluded file may have been given out under another name, or from the folder's earlier place.
         gone = {content for _, content in own} - staying.keys() - found[root]
         sizes = {*map(size_of, gone)}
@@ -107,11 +109,11 @@ def find_withdrawals(
 
 def files_given_out_below(database: Database, choices: LibrarySnapshot, root: str) -> Iterator[GivenOutFile]:
     """Yields the files in a folder that it, or a shared path above or inside it, has given out."""
-    top, own = to_manifest_names(PurePath(root).parts), choices.paths.get(hashed_record_key(root))
+    top, own = components(root), choices.paths.get(hashed_record_key(root))
     for holder, path in (choices.related_paths(root) | ({root: own} if own else {})).items():
-        holder_top = to_manifest_names(PurePath(holder).parts)
+        holder_top = components(holder)
         for name, content in _load_given_out(database, path):
-            if (parts := holder_top + _parts(name))[: len(top)] == top:
+            if (parts := holder_top + parts_of(name))[: len(top)] == top:
                 yield GivenOutFile(holder, parts[len(top) :], content)
 
 
@@ -140,8 +142,8 @@ def end_links_in_doubt(database: Database, draft: LibrarySnapshot, confirmed: Co
 
 def names_given_out(database: Database, choices: LibrarySnapshot, root: str) -> set[PathComponents]:
     """Returns the files that a folder has given out and not withdrawn, even those that have gone since."""
-    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
-    return {_parts(name) for name, _ in _load_given_out(database, path) if name}
+    path = choices.record_at(root)
+    return {parts_of(name) for name, _ in _load_given_out(database, path) if name}
 
 
 def excludes_only_what_has_gone(
@@ -199,7 +201,3 @@ def _excluded_files(root: Path, selection: FileSelection) -> Iterator[tuple[str,
             for parts, stat in walk_folder_tree(LOCAL_DISK, top):
                 if stat.kind is EntryKind.FILE:
                     yield "/".join(top_parts + to_manifest_names(parts)), top.joinpath(*parts), stat
-
-
-def _parts(name: str) -> PathComponents:
-    return tuple(name.split("/")) if name else ()

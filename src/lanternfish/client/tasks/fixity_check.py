@@ -64,7 +64,7 @@ from lanternfish.library.issued_links import (
 )
 from lanternfish.library.library import Library
 from lanternfish.library.moves import follow_places
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -150,7 +150,7 @@ class FixityCheck:
         saved = self._saved_download()
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        record = self._library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
+        record = self._library.database.choices.record_at(root)
         issued = record.links
         # A link says nothing about the present files if a download or a removed share has come since.
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
