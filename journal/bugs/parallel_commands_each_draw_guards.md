@@ -16,9 +16,13 @@ replacement.
 
 **Cost.** The event loop waits for one synced write whenever guards or lanes change, which is three times on a first
 download and rarely afterwards. While the database cannot be written, commands agree through the guards' reserved room (K23).
-A home whose disk has taken nothing yet has no such room, and no secret from which to derive a draw. So a first draw counts only
-once it is saved. Until then a command has no guards, says that it needs room, and tries again every ten seconds. A reader whose new
-home is full therefore cannot download to another disk. Spares, and later draws on a disk that cannot even overwrite the reserve, are
-still each command's own, since waiting there would stop a home that was working.
+A home whose disk has taken nothing yet has no such room, and no secret from which to derive a draw. So a draw counts only
+once it is saved. Until then a node keeps to those of its saved guards that are left. With none, it says that it needs room, and tries again every
+ten seconds. A reader whose new home is full therefore cannot download to another disk.
+
+**A gap in that fix.** At first only a home's first draw had to be saved, so as not to stop a home that was working. But spares had no reserved
+room, so on a full disk each start asked six new ones. On a disk that took no write at all, so did each replacement of a guard. The exception is deleted,
+and spares have room (`test_no_new_guard_is_used_while_it_cannot_be_saved`, `test_successive_nodes_ask_the_same_spares_while_the_database_cannot_be_written`).
+A home that stays unwritable now loses its guards as their terms end, after 40 to 120 days.
 
 **Failed attempts.** None.

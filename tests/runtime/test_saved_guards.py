@@ -48,13 +48,25 @@ def draws_after_expiry(folder, side, seed):
     return draws(paths, 121 * DAY)
 
 
-def test_a_command_keeps_its_guards_while_they_cannot_be_saved(tmp_path):
+def test_no_new_guard_is_used_while_it_cannot_be_saved(tmp_path):
     node, paths = command(tmp_path, Side.SEED, 1)
-    first = draws(paths, 0)
-    node.publish(RELAYS, at=121 * DAY)
+    first = paths.sampled_guards(0)
     with patch.object(node.host, "write_through", lambda *_: False):
-        second = draws(paths, 121 * DAY)
-        assert first != second == draws(paths, 122 * DAY) and "entries-seed" in node.host.unsaved
+        node.publish([one for one in RELAYS if one not in first[:3]], at=DAY)
+        assert paths.sampled_guards(DAY) == first[3:] and not paths.wait_reason()
+        node.publish(RELAYS, at=121 * DAY)
+        assert draws(paths, 121 * DAY) == draws(paths, 122 * DAY) == ([], [])
+        assert "Make room" in paths.wait_reason()
+    second = paths.sampled_guards(123 * DAY)
+    assert len(second) == 6 and second != first and not paths.wait_reason()
+
+
+@pytest.mark.parametrize("side", Side)
+def test_successive_nodes_ask_the_same_spares_while_the_database_cannot_be_written(tmp_path, side):
+    draw_and_save(tmp_path, side)
+    with patch.object(SavedState, "_connect", side_effect=OSError(errno.ENOSPC, "full")):
+        one, other = (command(tmp_path, side, seed)[1].spare_guards(0) for seed in (2, 3))
+    assert one == other and len(one) == 6
 
 
 @pytest.mark.parametrize("side", Side)

@@ -13,7 +13,7 @@ from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.wire.reader import Reader, length_prefixed
 
 # How the keys begin under which `directory/client` saves guards and lanes.
-GUARD_KEY_PREFIXES = "entries-", "lanes-", "adopted-", "unused-"
+GUARD_KEY_PREFIXES = "entries-", "spares-", "lanes-", "adopted-", "unused-"
 
 
 class GuardReserve:

@@ -55,7 +55,7 @@ class GuardSample:
         """With `seeds`, the sample records which guards have seen the home's address, and which have not."""
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
-        self.awaits_room = False  # Whether the sample is empty because a first draw cannot be saved.
+        self.awaits_room = False  # Whether the sample is empty because a draw cannot be saved.
         self._host = host
         self._name = name
         self._absence = periods.absence
@@ -121,10 +121,12 @@ class GuardSample:
         `pool` is the total capacity of the listed relays on this side of the network.
         """
         self._update(listed, (lambda _: None) if self._host.is_onlooker else draw, pool, time, now)
-        self.awaits_room = not self._save()
-        if self.awaits_room:
+        # A draw counts only once it is saved, or the home would make another at each start.
+        if not (is_saved := self._save()):
+            self._budget.paid_until = 0
             self._restore()
-            self.members, self._budget.paid_until = [], 0
+            self._update(listed, lambda _: None, pool, time, now)
+        self.awaits_room = not (is_saved or self.members)
 
     def _update(
         self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
@@ -209,23 +211,15 @@ class GuardSample:
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayListingHistory(*figures)
 
-    def _is_first_draw(self) -> bool:
-        """A first draw counts only once it is saved, or every command on a full disk would make its own.
-
-        Later draws go to room that has been reserved. Spares are drawn only after the guards have died.
-        """
-        return self._name.startswith("entries-") and self._host.load_saved_value(self._name) is None
-
     def _save(self) -> bool:
-        """Saves any change. Returns False if a first draw cannot be saved."""
+        """Saves any change. Returns False if it cannot be saved."""
         drawn, self._drawn = self._drawn, []
         if drawn and self._unused:
             self._unused.add(drawn)
         members = b"".join(map(self._row, self._expiry_times))
         changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
         record = self._budget.paid_until.to_bytes(8) + members
-        is_first = self._is_first_draw()
-        if changed and not self._host.save_at_once(self._name, record, or_later=not is_first) and is_first:
+        if changed and not self._host.save_at_once(self._name, record, or_later=False):
             return False
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()

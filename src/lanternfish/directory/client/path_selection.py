@@ -98,7 +98,9 @@ class PathSelector:
 
     def wait_reason(self) -> str | None:
         """Returns a message for the user while no guard can be used."""
-        return NO_ROOM_FOR_GUARDS_MESSAGE if self._guard_sample.awaits_room else self.explain_dead_guards()
+        dead = self.explain_dead_guards()
+        awaits_room = self._guard_sample.awaits_room or (dead and self._spares.awaits_room)
+        return NO_ROOM_FOR_GUARDS_MESSAGE if awaits_room else dead
 
     @property
     def sample(self) -> list[Relay]:
