@@ -202,7 +202,7 @@ If you read only a few entries, read these five:
 | [Banning relays](banning-relays.md) | How do founders remove a relay, so that no one of them can do it alone? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
 | [The storm over whole machines](storm-over-machines.md) | What breaks when every node has its own line, disk and clock, and some nodes are hostile? |
-| [Arguments reviewed](arguments-reviewed.md) | Thirteen bugs were said to have no fix. Which of the reasons stand? |
+| [The known defects](known-defects.md) | What became of each known loss, leak and wrong answer, and why is `library` no smaller? |
 | [The model-based test](model-based-test.md) | How do we search for a sequence of requests and faults that loses or leaks a file? |
 | [Mutations and reordering](mutations.md) | Which deliberate bugs do the tests miss, and what breaks when links reorder packets? |
 | [Attacking the application](attacking-the-store.md) | Which bugs did each round of attacks find in the application layer, and what caused them? |

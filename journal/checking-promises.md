@@ -498,7 +498,7 @@ excepts relays whose processor does not keep up. So the siege was run once more 
 
 - **A directory that lost its file of bans could not withdraw its vote,** which stayed at the others. A later ban by one founder then held. That is [fixed](banning-relays.md).
 - **A download that is sent back to the line says so only once.** A last piece in flight then reports `progress`, and no event follows for 54 to 75 s, although `status` is right. This broke P18. It is fixed, but the storm has not been run on that fix.
-- **Ctrl-C during a command's first imports prints a traceback.** It is not fixed.
+- **Ctrl-C during a command's first imports prints a traceback.** It was fixed later, by an entry point that imports nothing first.
 - At every takeover, the first single node said that 32 downloads were running. No check judges a wait's cause, so that was seen by reading the record, and was not looked for again.
 - `exit_status_is_true` did not know that a new home refuses to sign over an edition that it has lost (P47). It now excuses only that, and somebody else has read the change.
 

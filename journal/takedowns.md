@@ -30,7 +30,8 @@ The running publication then looks the catalogue up, signs the last edition with
   descriptions, lasting names and a publication that is still hashing need no special case.
 - **It signs only over its own edition.** If the ring has a newer one, or the home has been restored, it says that
   mirrors have not been told, and a person publishes. Subtracting from somebody else's edition would sign a thief's text,
-  and a hidden publisher would have to fetch its own catalogue through its downloading guards.
+  and a hidden publisher would have to fetch its own catalogue through its downloading guards. [That was reviewed
+  again](known-defects.md#a-takedown-under-a-newer-edition), and the home now says so for every exclusion.
 - **`--no-hidden` ends the links that have hidden files when it is stated,** and withdraws their content.
 - **A command without a running publication signs nothing,** and says so. It would announce a pointer and exit, and
   mirrors that heard of it would stop serving the whole catalogue without being able to fetch the edition.

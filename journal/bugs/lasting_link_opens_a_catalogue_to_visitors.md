@@ -12,7 +12,11 @@ was only cited from visitors.
 
 **Test.** `test_a_catalogue_that_was_only_cited_is_offered_once_the_operator_subscribes` in `tests/daemon/test_reading_room.py`.
 
-**Cost.** A subscription gains an optional flag. Release 0.2.0 did not record why it followed a catalogue, so those that it cited
-still count as subscribed, and the changelog tells operators to look through them.
+**Cost.** A subscription gains an optional flag.
+
+**Homes of release 0.2.0** did not record why they followed a catalogue, so a gateway offers theirs only once the subscription is repeated. At first such a home
+was known by its format, which is raised before the records are converted. A crash or a full disk between the two therefore left everything on offer. It is now known
+by its stamp, which changes in the same transaction as the records (`tests/upgrade/test_cited_catalogues.py`). A home that has since run 0.3.0 [cannot be
+told](../known-defects.md#b22-a-home-that-has-run-both-earlier-releases) from one that began there.
 
 **Failed attempts.** None.
