@@ -80,9 +80,6 @@ def lanternfish() -> None:
 
 def main() -> NoReturn:
     system.configure_encoding_and_limits()
-    # Imports create almost no garbage, so collecting would only slow start-up. The event loop turns the
-    # collector on again.
-    gc.disable()
     atexit.register(gc.freeze)  # The interpreter's last collection would take a tenth of a short command.
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", level=logging.INFO)
     if not system.SHELL_EXPANDS_WILDCARDS:
