@@ -28,10 +28,13 @@ class Restoring(Scene):
         self.excluded: dict[str, set[str]] = {folder: set() for folder in FOLDERS}
         self.backups: list[dict[str, set[str]]] = []  # What was excluded at the time of each.
         self.has_lost_its_record = False
+        self.last_links: dict[str, str] = {}
+        self.known_links: dict[str, str] = {}  # The last links, as far as the home knows.
+        self.links_in_backups: list[dict[str, str]] = []
         for folder in FOLDERS:
             for name in "index", *NAMES:
                 self.files.write(self.disk / folder / name, self.files.content(f"{folder}/{name}"))
-            self.owner.do("share", path=str(self.disk / folder), public=True)
+            self._share(folder)
         self.back_up_the_home()
 
     @rule(folder=st.sampled_from(FOLDERS), name=st.sampled_from(NAMES), lacks_inodes=st.booleans())
@@ -48,14 +51,24 @@ class Restoring(Scene):
     @rule(folder=st.sampled_from(FOLDERS))
     def a_script_shares(self, folder):
         try:
-            self.owner.do("share", path=str(self.disk / folder), public=True, all_new_files=True)
+            self._share(folder, all_new_files=True)
         except Refused as refusal:
-            require(self.has_lost_its_record, f"a valid request was refused: {refusal}")
+            if self.has_lost_its_record:
+                return
+            # A home that lacks the last link has nothing to compare the files with, so it has to ask.
+            must_ask = self.known_links[folder] != self.last_links[folder] and refusal.reason == "question"
+            require(must_ask, f"a valid request was refused: {refusal}")
+            self._share(folder, confirm=refusal.code)
+
+    def _share(self, folder, **params):
+        link = self.owner.do("share", path=str(self.disk / folder), public=True, **params)["link"]
+        self.last_links[folder] = self.known_links[folder] = link
 
     @precondition(lambda self: len(self.backups) < 4)
     @rule()
     def back_up_the_home(self):
         self.kill_and_start(lambda: copy_of(self.owner.home, self.root / f"backup{len(self.backups)}"))
+        self.links_in_backups.append(dict(self.known_links))
         self.backups.append(
             {folder: {*names} for folder, names in self.excluded.items() if folder in self._settled()}
         )
@@ -78,6 +91,7 @@ class Restoring(Scene):
             return  # The old disk's snapshots went with it.
         self.has_lost_its_record |= way == "new disk"
         restore_and_confirm(self, restore)
+        self.known_links = dict(self.links_in_backups[number])
         tally[f"homes restored: {way}"] += 1
         if not self.has_lost_its_record:
             untouched = {
