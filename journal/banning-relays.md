@@ -12,21 +12,21 @@ lists and through restarts, and one directory should not be able to ban alone.
 
 **A wrong first design** took each directory's file for the truth, and let one without a file stay silent. A storm showed three faults. A directory
 that had lost its file could not withdraw a vote that the others still counted, so one founder's later ban removed a relay. An older file lifted
-later bans. And two disks that were lost in turn lifted a ban. Then a list had a version under its author's signature, everybody passed on the newest,
-and a directory asked a majority for its own before it changed them.
+later bans. And two disks that were lost in turn lifted a ban. Now a list has a version under its author's signature, everybody passes on the newest,
+and a directory asks a majority for its own before it changes them.
 
-**That still lost a change.** A bans while C is down, so B has it. B goes down, C returns, and A loses its disk. A and C are a majority, and neither
-knows. A's next change has a higher version, and replaces the first at B too. The mistake was to count a directory that may have forgotten as part of the majority.
+**That can still lose a change.** A bans while C is down, so B has it. B goes down, C returns, and A loses its disk. A and C are a majority, and neither
+knows. A's next change has a higher version, and replaces the first at B too. The mistake is to count a directory that may have forgotten as part of the majority.
 
 | way out | why not, or why |
 |---|---|
 | Ask every colleague after a start | An old disk looks like an ordinary restart. With one directory down, no restarted founder could ban or unban. |
 | Confirm a change only once every colleague has it | The same, without a restart. |
 | Sign each change by itself | A signature each, and a record that grows for ever. |
-| **Give each target the version of its last decision** | Chosen. A colleague keeps a list that the newer one does not include, and goes by their merger. The author signs that merger when it hears of both. |
+| **Give each target the version of its last decision** | Built and tested, as [a patch](../lab/experiments/merged_bans.patch). It changes the wire, and was not merged before the protocol was frozen. A colleague keeps a list that the newer one does not include, and goes by their merger. The author signs that merger when it hears of both. |
 
-Lifted bans share the list's 2,000 places. When one has to go, a horizon rises to its version, so an absent colleague cannot bring the ban back. The longest list grows
-from 36 to 54 kB. `ban` always renews its targets' decisions, and an `unban` that is refused with "no ban" records one too, so that answer stays true whatever returns. Both tests,
+In that patch, lifted bans share the list's 2,000 places. When one has to go, a horizon rises to its version, so an absent colleague cannot bring the ban back. The longest list grows
+from 36 to 54 kB. `ban` always renews its targets' decisions, and an `unban` that is refused with "no ban" records one too, so that answer stays true whatever returns. Both of its tests,
 `test_a_change_that_only_an_absent_colleague_has_outlasts_a_lost_disk_and_a_later_change` and `tests/operator/test_lost_bans.py`, play the scene above.
 
 A change is sent at once, so the first vote after it leaves the relay out.
@@ -38,6 +38,6 @@ out unpatched relays. A probe without a directory's badge now gets the bare reco
 **`--require`.** A directory that has just started has heard no relay, so it judges by the releases that it last counted, and by its
 own. It remembers the requirement that was agreed, since afterwards no older relay is listed, and a service must restart unasked.
 
-**Left.** A change is lost with its directory's disk if no colleague has heard of it yet.
+**Left.** The loss above. Even with the patch, a change is lost with its directory's disk if no colleague has heard of it yet.
 A retired directory's bans stop counting, and its successor has to be given the file. Circuits that already pass through a
 banned relay last until they end.

@@ -41,7 +41,7 @@ This entry says what became of each. A *limit* is stated in [the known issues](.
 | B111, B112, B113 | wrong | A mirror showed no progress; a dead directory "answered"; news was lost | fixed | `client/test_mirror_status.py`, [its entry](bugs/dead_directory_goes_unnoticed.md), `library/test_news.py` |
 | B114 | wrong | A failed check said that it had recorded | fixed | `cli/test_verdicts.py` |
 | B117 to B120, B122 | wrong | The page hid changes, pinned a licence, or misstated an exclusion or a move | fixed | `cli/test_consent.py`, `client/test_exports.py`, `cli/test_moves.py`, `cli/test_takedowns.py` |
-| new | loss | A ban or unban was lost after a lost disk | **fixed here**; a limit if no colleague had heard | [its entry](banning-relays.md) |
+| new | loss | A ban or unban is lost after a lost disk | OPEN: the fix is a tested patch that changes the wire. A limit if no colleague had heard | [its entry](banning-relays.md) |
 | new | leak | An exclusion of a file that only a newer edition has said nothing of the mirrors | **fixed here**: it says so. Signing is a limit | `client/test_takedowns.py`; [below](#a-takedown-under-a-newer-edition) |
 | new | wrong | Ctrl-C at start-up printed a traceback | **fixed here**, from the first import of the command | `cli/test_refusals.py` |
 | new | loss | A script shares a truncated file of an unlisted folder, under a new link | limit | [reason](consent.md#the-options) |
@@ -98,3 +98,17 @@ the file returns. So only a person can finish such a takedown.
 
 **But the argument assumed that the person is told, and that was false.** An exclusion was compared with the home's own edition. If the file had been added later, nothing was taken down, and
 `exclude` answered null while mirrors served it. That guess is gone: under a newer edition, every exclusion says that mirrors have not been told, and what to do.
+
+## The size of `library`
+
+The aim was under 11,100 lines, from 12,193. **It was missed:** one way to look up a record, the listings and the rules, and to change a setting, saved about 80 lines. A search for
+repeated runs of four lines found no other logic, and a search for unused names found one function. The rules' own deletions had been made already, and features added since have taken their place.
+What is left was judged by reading, and not tried:
+
+| candidate | lines | why it stays |
+|---|---|---|
+| `migration.py`, `earlier_homes.py` and `conversions.py` | 638 | Homes of every earlier format must open whole. |
+| `rollback.py`'s record and witness | about 330 | Every restored home would be held, and a confirmed one is promised to serve. |
+| `first_withdrawal.py` | 212 | An exclusion would wait for every disk of its request, even one that hangs. |
+| `known_files.py` and `excluded_files.py` | 566 | Their guesses only ask. Without them, rot and excluded files go out under another name. |
+| The check against overlapping shares, beside `known_files.py` | about 60 | It also serves `verify`, and names the path whose check can repair the file. |
