@@ -101,7 +101,7 @@ the file returns. So only a person can finish such a takedown.
 
 ## The size of `library`
 
-The aim was under 11,100 lines, from 12,193. **It was missed:** one way to look up a record, the listings and the rules, and to change a setting, saved about 80 lines. A search for
+The aim was under 11,100 lines, from 12,193. **It was missed:** one way to look up a record, the listings and the rules, and to change a setting, saved about 75 lines, of which the fixes took back 10. A search for
 repeated runs of four lines found no other logic, and a search for unused names found one function. The rules' own deletions had been made already, and features added since have taken their place.
 What is left was judged by reading, and not tried:
 
@@ -112,3 +112,10 @@ What is left was judged by reading, and not tried:
 | `first_withdrawal.py` | 212 | An exclusion would wait for every disk of its request, even one that hangs. |
 | `known_files.py` and `excluded_files.py` | 566 | Their guesses only ask. Without them, rot and excluded files go out under another name. |
 | The check against overlapping shares, beside `known_files.py` | about 60 | It also serves `verify`, and names the path whose check can repair the file. |
+
+## The runs
+
+- **The model** (`--seed 7486000 --keep-going`) made 7,453 of the 10,000 steps that were asked for, on a core that it had to share. It found no loss and no leak, and one refusal, on seed 7486005. Exclude, share,
+  restore an earlier backup, and a script's `share --all-new-files` is asked a question. That is right, since the home lacks the last link. The model still expected the wider waiver, and now allows the question in just that case.
+- **Its brief runs** of `everything` and `curating` reached their limit of 480 s while the machine's load was 110 to 240. They broke no invariant before that.
+- **Thirteen scripts** of the review ran on real processes, before the fixes in bold. Twelve held, and one needs mergerfs. None covers B20, B22 or B23.
