@@ -296,9 +296,10 @@ class MirrorCurator:
         self._update_room()
         self._stranded = {uri for uri, copy in found.items() if not (copy.whole or uri in measured_for)}
         self._called_until = {uri: at for uri, at in self._called_until.items() if at > self._host.now}
+        chosen = [*self._to_fetch, *filter(self._offered.__contains__, self._held)]
         self._held = {uri: self._unfinished(uri) for uri in self._begun()} | found
         # Until the new choice has been made, a collection that is left out here has not been given up.
-        self.has_chosen &= all(uri in self._held for uri in self._to_fetch)
+        self.has_chosen &= all(uri in self._held for uri in chosen)
         self._to_fetch = []
         self._update_keeper()
         while self._copies.refused_sizes:
