@@ -256,3 +256,14 @@ def test_a_crash_between_two_checks_forgets_nothing(metered):
         udp.received_bytes += 10 * DATAGRAM_BYTES
         turn(tenth / 10)
     assert metered(1000)[0].bytes_used_this_month >= udp.received_bytes
+
+
+def test_a_limit_that_is_set_while_the_meter_rests_is_checked_at_once(metered):
+    meter, udp, turn, _ = metered(100)
+    start = meter._checked[0]
+    meter.set_limit(None, start)
+    turn(1)
+    meter.set_limit(100 * DATAGRAM_BYTES, start + 2)
+    udp.sent_bytes = 100 * DATAGRAM_BYTES
+    turn(3)
+    assert meter.spent

@@ -198,8 +198,8 @@ class Session:
             self._runner.try_to_listen()
             self._tell({})
             told = client.choices
-            await client.news.wait_until(lambda: client.choices is not told, HEARTBEAT_INTERVAL_S)  # noqa: B023
-            await self._host.sleep(MEMORY_DELAY_S)
+            if await client.news.wait_until(lambda: client.choices is not told, HEARTBEAT_INTERVAL_S):  # noqa: B023
+                await self._host.sleep(MEMORY_DELAY_S)
 
     async def _answer(self, op: str, name: str, request: Message | None) -> Any:
         await self.client.news.wait_until(lambda: self._is_restored)

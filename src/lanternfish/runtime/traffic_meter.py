@@ -135,6 +135,8 @@ class TrafficMeter:
         self.set_limit(self.limit, now)
 
     def set_limit(self, limit: int | None, now: float) -> None:
+        if limit != self.limit:
+            self._timer.set_no_later_than(now + QUOTA_CHECK_INTERVAL_S)
         self.limit = limit
         if (spent := self.limit is not None and self.bytes_used_this_month >= self.limit) != self.spent:
             self.spent = spent
@@ -143,7 +145,9 @@ class TrafficMeter:
     def _next_check_in_s(self, now: float) -> float:
         """Returns the time in which half of what is left would be used, at the rate since the last check."""
         (then, before), self._checked = self._checked, (now, total := self.bytes_sent + self.bytes_received)
-        if self.limit is None or total <= before or (left := self.limit - self.bytes_used_this_month) <= 0:
+        if self.limit is None:  # Nothing is due before the next save.
+            return max(QUOTA_CHECK_INTERVAL_S, self._save_at - now)
+        if total <= before or (left := self.limit - self.bytes_used_this_month) <= 0:
             return QUOTA_CHECK_INTERVAL_S
         half_s = left / 2 * (now - then) / (total - before)
         return min(QUOTA_CHECK_INTERVAL_S, max(MIN_QUOTA_CHECK_INTERVAL_S, half_s))

@@ -23,6 +23,7 @@ from lanternfish.swarm.wait import TRICKLING, WaitReason, silent_disk_reason
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 PROGRESS_CHECK_INTERVAL_S = 1.0
+SAVED_CHECK_INTERVAL_S = 5.0  # For a download that only seeds, of which a mirror has thousands.
 
 # The user is told why a download is waiting once no data has arrived for this long.
 STALL_REPORT_DELAY_S = 4.0
@@ -277,6 +278,9 @@ class Download:
     def _want(self, pieces: Collection[int], now: float) -> None:
         assert self.manifest
         if pieces:
+            if self._timer.due > now + PROGRESS_CHECK_INTERVAL_S:  # It was only seeding until now.
+                self.active_at = now
+                self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
             self.fetch = self.fetch or self._new_fetch(now)
             viewed = self._viewed.among(self.uri, pieces)
             self.fetch.want_pieces(self.manifest, bits.bitset_of(pieces) & ~bits.bitset_of(viewed), now)
@@ -436,6 +440,8 @@ class Download:
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting
+        if self.saved and not (self.fetch or waiting or self._disk_queue.busy):
+            self._timer.set(now + SAVED_CHECK_INTERVAL_S)
 
     def _report(self, event: str, **fields: object) -> None:
         if self.reports_only is None or event in self.reports_only:
