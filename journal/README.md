@@ -142,6 +142,7 @@ If you read only a few entries, read these five:
 | [Mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it learn the demand? |
 | [A lottery for mirrors](mirror-lottery.md) | Would mirrors choose better by lot? |
 | [Hundreds of mirrors](many-mirrors.md) | How do they all announce one catalogue without bidding, and hear of a takedown in a minute? |
+| [Readers and small mirrors](small-mirrors.md) | Do readers make use of many small mirrors, and what keeps the slowest from gaining more? |
 | [Calling mirrors, and switching off](calls.md) | How do full mirrors come to a crowd, and how does a publisher learn what they hold? |
 
 ## The application

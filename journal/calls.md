@@ -57,7 +57,6 @@ would be evicted as idle in just the crowd that matters. A mirror retracts a cop
 
 ## Left open
 
-- `peak-lent` needs 32 quiet cores, and has not been run. Neither has `peak-mirrored` since this change.
-- Paths to public seeders are still weighted as if they had five relays. The prototype's weights gained up to 11% at p95 in a model, before readers avoided loaded relays.
-- The simulator and the runs on many machines ignore a workload's mirrors.
+- [small-mirrors.md](small-mirrors.md) has `peak-lent`, and the weights of paths to public seeders.
+- The runs on many machines ignore a workload's mirrors.
 - An earlier link that the publisher still serves reaches mirrors only with `--allow-edition`. One whose files are all in the new edition could be allowed by default.

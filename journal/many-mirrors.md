@@ -3,7 +3,8 @@
 **The problem.** Every mirror announced its catalogue's pointer in a slot of its own, and bid for it as the publisher does. A topic has 64
 slots, so 75 idle mirrors outbid each other on four cores. Each newcomer also read all 64 copies of the same pointer.
 
-    python -m lab.benchmarks.many_mirrors 100 SEED
+    python -m lab.benchmarks.idle_mirrors 100                  # real processes, on five cores or more
+    python -m lab.benchmarks.many_mirrors 1000 --shards 30     # the simulator
 
 | option | verdict |
 |---|---|
@@ -21,9 +22,50 @@ as soon as a reader raises the alarm. Turns, as a finished download takes them, 
 **A hot pointer.** Above about 270 watchers the topic is hot, and they used to move to 28 further replicas. Announcers follow only while the first four stay hot,
 so a watcher could sit at a further replica that had only the old edition. Watchers now visit the usual replicas briefly, each about every 17 s.
 
-**What was measured is little.** In the simulator, twelve mirrors made no bids, and all obeyed a takedown 3 s after `publish`. The test has ten mirrors for seven slots in a hot topic:
-they make no bids, and obey within 60 s. Runs of 100 and 300 in the simulator, and of 100 real processes on four shared cores, were starved of processor time, and ended without
-a result. Each simulated mirror costs about 15 ms for each second, so a thousand need an hour. The real ones never all said `mirrored`, and whether that was only the machine is not known.
+## Why a hundred real mirrors never finished
+
+The test's machine was full. An idle mirror takes about 1.2% of a core, and costs the relays as much again, because it builds two circuits in
+three seconds for its announcements. With the emulator, a hundred need 2.5 cores before they do anything, and each start takes about another processor second.
+
+| a hundred mirrors, 12 relays, on | what happened |
+|---|---|
+| three cores, two starts a second | 19 said `mirrored`, and then no more. Each relay got 4.7% of a core, stood still for 69% of the time, and refused two circuits in three |
+| three cores, one start a second, with the relays running first (seed 7462) | No refusals to speak of, but the mirrors starved: 59 after three minutes |
+| the same run, then given a share of eight busy cores | **All 100 within a further minute** |
+
+The first row feeds itself, since a mirror that retries costs twice as much as an idle one, and the system divides the cores equally among all the processes. It does not
+show anything about real relays, which share no processor with mirrors. So the benchmark now runs them first. We expected a stuck state in the mirrors, and found none.
+
+## What an idle mirror costs
+
+That run, with two collections, on a machine that other work kept full:
+
+| | measured | target |
+|---|---|---|
+| processor, p50 and worst | **1.18% and 1.37%** of a core | 1% |
+| traffic, both ways | 124 kbit/s | |
+| from `publish` until they follow the takedown's edition, p95 and worst | 19 s and 21 s | 60 s |
+
+Half of that time is the bare cost of waking about 40 times a second. Announcements and pings are most of the rest. These six kinds ran side by side
+in one network, three mirrors of each, for a minute (seed 7463). `lab/experiments/thrifty_mirrors.py` has the last four.
+
+| design | of a core | kbit/s | verdict |
+|---|---|---|---|
+| 1af04216 | 1.19-1.27% | 107-122 | |
+| **Fewer timers.** A saved download checks itself every 5 s and not every second, a traffic meter without a limit rests, and a session wakes once for a heartbeat | 1.11-1.15% | 104-116 | Chosen. The rows below include it |
+| The relay list is polled as on a real network, and not every 3 s | 1.03-1.08% | 105-116 | No design: this is what a volunteer pays |
+| Announcing half as often | 0.91-0.94% | 77-80 | Refused. A restarted ring relay calls itself whole after 45 s, so a quorum could miss an edition that only mirrors announce. A mirror would also hear of a flood twice as late |
+| One set of introduction points for all collections | 1.01-1.13% | 86-112 | Refused. It shows readers which collections have one seeder, and does not reach the target |
+| The last three together | 0.75-0.80% | 56-63 | |
+
+So the target can be bought, but only with a weaker promise. A mirror of more than six collections already announces each less often, within the same total rate, so
+the slower pace would have flattered this benchmark and spared no real mirror. Before the first change, one of 300 collections took 5.1% while it was still making its first announcements, and its
+300 checks a second were most of its wake-ups.
 
 **Not done.** A mirror renews each topic every 30 s however many others do, so a thousand send each ring relay 33 announcements a second for each
-common topic. Backing off on a relay's word would let a stranger hide a lone mirror.
+common topic. Backing off on a relay's word would let a stranger hide a lone mirror. Each collection's `Seeding` also still looks at its offer every 5 s.
+
+## A thousand, in the simulator
+
+One process cannot do it. Its first 400 mirrors took 685 processor seconds, each became whole about ten seconds after it started, and the rest would have taken two hours.
+The benchmark now runs in shards: one of them drives the publisher, and the others keep its pace.

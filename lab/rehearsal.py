@@ -52,9 +52,7 @@ class Rehearsal:
             self.machines[member].mtu = member.mtu
         self.sim.kind = kind or Machine
         world.settle()
-        for member in cast.of("seeder") + cast.of("idler"):
-            shared = [self.originals[name] for name in member.collections]
-            self._enter(member, world.seeder(*shared, public=member.public, **_shape(member)))
+        self._start_seeders()
         world.settle()
         for member in cast.of("seeder"):
             self._rot(member)
@@ -169,6 +167,11 @@ class Rehearsal:
                 used += sent
                 offered += capacity
         return used / offered if offered else None
+
+    def _start_seeders(self) -> None:
+        for member in self.cast.of("seeder") + self.cast.of("idler"):
+            shared = [self.originals[name] for name in member.collections]
+            self._enter(member, self.world.seeder(*shared, public=member.public, **_shape(member)))
 
     def _enter(self, member: Member, user: User) -> None:
         user.machine.mtu = member.mtu

@@ -8,6 +8,7 @@ exchange the datagrams that were sent. A seed reproduces a run only with the sam
 import marshal
 import multiprocessing
 from collections.abc import Callable, Iterator
+from functools import partial
 from heapq import heappush
 from itertools import combinations
 from multiprocessing.connection import Connection
@@ -23,7 +24,8 @@ T = TypeVar("T")
 class Shard(Simulator):
     """One process's part of a parallel simulation.
 
-    All shards must call `run` with the same durations, and no machine may change its address.
+    All shards must call `run` with the same durations, unless one of them `lead`s. No machine may change its
+    address, and a node starts only in the shard that owns its machine.
     """
 
     def __init__(self, seed: int, weather: Weather, index: int, pipes: dict[int, Connection]) -> None:
@@ -34,14 +36,42 @@ class Shard(Simulator):
         self._owners: dict[Address, int] = {}
         # The scheduled arrivals of datagrams sent since the last exchange, for this shard or for others.
         self._in_flight: list[Any] = []
+        self._is_leading = False
 
     def machine(self, name: str, **options: Any) -> Machine:
         machine = super().machine(name, **options)
         self._owners[machine.address] = len(self._owners) % (len(self._pipes) + 1)
+        machine.is_elsewhere = not self.owns(machine)
         return machine
 
     def owns(self, machine: Machine) -> bool:
         return self._owners[machine.address] == self._index
+
+    def lead(self, machine: Machine, action: Callable[[], T]) -> T:
+        """The machine's shard performs the action, while the others keep its pace. All get the result."""
+        if self._is_leading:
+            return action()
+        if self.owns(machine):
+            self._is_leading = True
+            result = action()
+            self._is_leading = False
+            self._tell_others(None, result)
+            return result
+        while True:
+            end, result = self._pipes[self._owners[machine.address]].recv()
+            if end is None:
+                return result
+            self._collect()
+            self._advance(end)
+
+    def run_until(self, condition: Callable[[], object], timeout: float = 60, step: float = 0.01) -> float:
+        """Unless another shard leads, only the first tests the condition."""
+        first = next(iter(self.machines.values()))
+        return self.lead(first, partial(super().run_until, condition, timeout, step))
+
+    def _tell_others(self, end: float | None, result: object = None) -> None:
+        for pipe in self._pipes.values():
+            pipe.send((end, result))
 
     def _send(self, sender: Machine, outbox: list[tuple[bytes, Address]], now: float) -> None:
         agenda, self._agenda = self._agenda, self._in_flight
@@ -49,6 +79,8 @@ class Shard(Simulator):
         self._agenda = agenda
 
     def _advance(self, end: float) -> None:
+        if self._is_leading:
+            self._tell_others(end)
         while self.now < end:
             super()._advance(min(end, self.now + self._lookahead))
             self._swap()

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 from random import Random
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, TypeVar, cast
 
 from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
 from lanternfish.host import BlockingJob, Event, Host, Node
@@ -190,6 +190,7 @@ class Machine:
         self.clock_error = 0.0
         self.paused = False
         self.is_cut = False
+        self.is_elsewhere = False  # Whether another process runs its node. See `lab.shards`.
         self._simulator = simulator
         self._make: Callable[[Host, float], Node] | None = None
         self._lives = 0
@@ -222,6 +223,8 @@ class Machine:
     def start(self, make: Callable[[Host, float], N]) -> N:
         """Starts the node that `make(host, now)` creates, replacing any node that was running here."""
         self.kill()
+        if self.is_elsewhere:
+            return cast(N, None)
         self._make = make
         self._lives += 1
         simulator = self._simulator

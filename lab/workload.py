@@ -76,6 +76,7 @@ class Group(msgspec.Struct, frozen=True, omit_defaults=True):
     patient: bool = False  # A background download, which must finish but is left out of the ratios.
     publishes: bool = False  # Whether a seeder is the publisher of the mirrors' catalogue.
     disk_bytes: int = 0  # The limit of a mirror, which finds the demand of `wants` before the run.
+    settle: bool = False  # Whether mirrors learn that demand first, and then fill one after another.
 
 
 class Fault(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -114,13 +114,14 @@ class World:
         authorities: int = 3,
         taps: Iterable[Tap] = (),
         testing: bool = True,
+        sim: Simulator | None = None,
     ) -> None:
         """Starts a network, and returns once its relays are listed.
 
         For relays of different speeds, pass `relays=0`, add them with `relay`, and call `settle`. Without
         `testing`, the directory keeps its real periods, so a relay takes longer to be listed than that waits.
         """
-        self.sim = Simulator(seed, weather, public=not testing)
+        self.sim = sim or Simulator(seed, weather, public=not testing)
         self.sim.taps += taps
         self.sim.listeners.append(self._hear)
         self.relays: list[Machine] = []
@@ -170,6 +171,7 @@ class World:
         up: float = 20 * MBIT,
         down: float = 100 * MBIT,
         buffer: float = 0.25,
+        **options: Any,
     ) -> User:
         """Adds a user who seeds the given collections. With no collections, the user is simply online."""
         user = self._user("seeder", up, down, buffer)
@@ -186,7 +188,7 @@ class World:
                 SharedPath.open(SHARED / original.name, HASHES, disk=user.disk) for original in shared
             ]
             user.seedings = [
-                node.start_seeding(shared_path, now, public=public) for shared_path in shared_paths
+                node.start_seeding(shared_path, now, public=public, **options) for shared_path in shared_paths
             ]
             return node
 
