@@ -10,7 +10,9 @@ const int TURN_CONNECTIONS = 3;
 inline bool is_full(const Peer& peer) { return now < users[peer.user].full_until; }
 inline double useful_circuits(const Peer& peer) { return is_full(peer) ? max(8., ceil(peer.rate_sum / UNHINDERED_RATE)) : NEVER; }
 inline double preference(const Peer& peer) { return users[peer.user].is_public && !is_full(peer) ? 2.5 : 1; }
-inline bool is_judged(const Circuit& circuit) { return now > circuit.opens + TRIAL_S && circuit.closes == NEVER; }
+inline bool is_judged(const Circuit& circuit) {
+  return now > circuit.opens + max(TRIAL_S, SETTING(step)) && circuit.closes == NEVER;
+}
 
 inline bool has_needed_pieces(const User& user, const Peer& peer) {
   const User& seeder = users[peer.user];
