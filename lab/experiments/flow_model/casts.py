@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from lab import population as target
 from lab.experiments.rules_off import load
 from lab.mirror_model import DAILY_SWING, GB
-from lab.workload import Cast, Workload
+from lab.workload import Cast, Fault, Workload
 from lanternfish.directory.periods import DAY, HOUR
 
 FOR_EVER_S = 1e8
@@ -145,6 +145,10 @@ def cast_text(name: str, seed: int) -> str:
         return whole_day(seed, *map(float, name.split("-")[2:])).text()
     if name.startswith("population-"):
         workload = replace(target.population(*map(float, name.split("-")[1:])), idlers=[])
+    elif name == "thinned":  # A tenth of the target's peak, which loses 30% of its relays.
+        workload = replace(
+            target.population(1, 0.1), idlers=[], faults=[Fault(200, "kill", "relay", 90, "random")]
+        )
     elif name.endswith(".json"):
         workload = Workload.load(Path(name))
     else:
