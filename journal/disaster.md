@@ -24,3 +24,6 @@ Ten machines of one core answer that in five minutes.
 **So does another,** which the simulator raised. After the loss of half the relays, its downloads gave up many of their new connections, and took over a minute to get them back.
 How much that costs depended on the relays' speed, and real speeds need a twentieth of the peak. So two twentieths, with and without the cure, meet the same disaster
 at 180 s, on 40 machines for ten minutes.
+
+**A last question** came from the quarter's first minutes: does any of three further designs bring recovery within 60 s? Each needs real speeds too, so each meets the
+twentieth's disaster beside an unchanged one, on 80 machines for ten minutes.
