@@ -146,6 +146,22 @@ The classes alone cannot decide, because honest guards may be the only full rela
 
 A download in line now wakes once a second, and not ten times. That was 201 of its 247 timers in 20 s.
 
+## A hundred downloads, and four hundred
+
+These ran under the judge with the changes above, once each, on seven cores of a busy machine. The relays, seeders and directories had two of those cores, and the readers five.
+
+| downloads | arriving over, s | Mbit/s, to the end of the last | between the first and last tenth | p50 / p95 / worst | relayed bytes | relays stood still |
+|---|---|---|---|---|---|---|
+| 100, seed 7433 | 50 | 5.95 | 7.01 | 2.59 / 3.92 / 4.75 | 7.66 | 2% |
+| 400, seed 7433 | 50 | 5.87 | 6.03 | 1.45 / 2.73 / 2.84 | 7.67 | 19% |
+| `overload` itself, seed 7432 | 20 | 6.33 | 7.25 | 1.44 / 2.44 / 2.49 | 7.45 | 4% |
+
+**Goodput with 400 is 0.99 of that with 100,** where 0.95 is the aim. Without the start and the end it is 0.86, but test suites shared the larger run's cores. The first row's ratios are high because so few, arriving so slowly, have short ideals.
+`overload` came just above its 1.4 / 2.4, with relays 85% busy. Probes should not be the cause, since only about fifteen readers wait for five minutes.
+
+**Two earlier runs with 400 saved nothing in two minutes, and we stopped them.** All their processes shared the seven cores. Starting them starved the guards, which then got 7% of a core each, and the readers' repeated handshakes
+kept the cores full. Readers do not share a relay's processor in real life. But a guard that is that slow did not work its way out of 240 newcomers either.
+
 ## What is left
 
 - The median for 200 kB needs a pair of runs on a quiet machine.
