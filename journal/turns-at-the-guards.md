@@ -104,7 +104,7 @@ A trace showed two causes. **Three round trips went on learning the size:** one 
 so six need 3.7 s for 200 kB. We had blamed only the first.
 
 A seeder's descriptor now says among how many handshakes a small collection should be divided: one for each 16 chunks, from 2 to 12. A reader in line pays a parcel of its allowance, and asks for a share of the piece in each.
-Only the manifest excuses it from a turn, so a lie wastes eleven circuits and jumps no line. A collection of a few kB now opens two connections, where it opened six.
+Only the manifest excuses it from a turn, so a lie wastes circuits, and jumps no line. A collection of a few kB now opens two connections, where it opened six.
 
 These branch from one simulated moment of `overload-sizes`, with 17 downloads of 200 kB arriving two and a half times as often as in that workload. Each row is one run.
 
