@@ -8,7 +8,7 @@ its recorded hashes until its owner vouches for it, even if it or a folder above
 import contextlib
 import hashlib
 import os
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Collection, Container, Mapping
 from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -158,11 +158,7 @@ def cache_checksum(disk: Disk, cache: Path, root: Path) -> bytes:
 
 
 def hash_files(
-    disk: Disk,
-    root: Path,
-    entries: Mapping[tuple[str, ...], FileStat],
-    identities: Iterable[tuple[int, int]],
-    cache: Path | None,
+    disk: Disk, root: Path, entries: Mapping[tuple[str, ...], FileStat], cache: Path | None
 ) -> tuple[HashesByPath, HashesByPath, HashesByPath | None]:
     """Hashes the files that may have been written to.
 
@@ -174,12 +170,12 @@ def hash_files(
     familiar = {old.piece_hashes for old in known.values()}
     hashes: HashesByPath = {}
     in_doubt: HashesByPath = {}
-    for (parts, entry), identity in zip(entries.items(), identities, strict=True):
-        old = known.get(key := "/".join(parts))
+    for parts, entry in entries.items():
+        key, path = "/".join(parts), join_manifest_path(root, *parts)
+        old, identity = known.get(key), disk.inode_and_ctime(path)
         if old and old.is_untouched(entry, identity) and reports_writes(entry, identity):
             hashes[key] = old
             continue
-        path = join_manifest_path(root, *parts)
         try:
             hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
         except OSError as error:

@@ -119,7 +119,7 @@ class SharedPath:
             blank = bytes(HASH_SIZE)
             unhashed = (ManifestFile(parts or (name,), entry.size, blank) for parts, entry in entries.items())
             _build_manifest(root, name, unhashed, () not in entries)
-        hashes, in_doubt, to_cache = hash_files(disk, root, entries, selection.identities, cache)
+        hashes, in_doubt, to_cache = hash_files(disk, root, entries, cache)
         # A file that is in doubt, unreadable or just written to is not as its record has it.
         is_settled = [one.identity for one in hashes.values()] == selection.identities
         listing = selection.digest() if is_settled else None
