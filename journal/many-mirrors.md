@@ -69,3 +69,11 @@ common topic. Backing off on a relay's word would let a stranger hide a lone mir
 
 One process cannot do it. Its first 400 mirrors took 685 processor seconds, each became whole about ten seconds after it started, and the rest would have taken two hours.
 The benchmark now runs in shards: one of them drives the publisher, and the others keep its pace.
+That has run to its end only with eight mirrors in two shards, which made no bids and obeyed in 2 s. A run of 300 got an eighth of a core, and was stopped.
+**The thousand are not measured.**
+
+## The first scenes of the two faults
+
+The scene of a busy gateway that shut out one collection holds. The scene of 75 mirrors that outbid each other **could not be set, twice:** some mirror did not say `mirrored`
+within 200 s, on two and then three cores that were shared at a load of 200 to 500. That looks like the starvation above, but the scene keeps no logs, so it is not shown.
+It needs four idle cores. Bids would have shown in the hundred's processor time, none of which exceeded 1.4%, but were not counted there.

@@ -52,8 +52,11 @@ wanted collection is the first to rise above the noise, and every mirror with ro
 history, start in the same second, and their publisher has left.
 
 So `peak-lent`'s mirrors now `settle`. They watch the demand with no room, and then get their disks one after another. They still choose by their own policy. This
-changed the workload before it was ever judged, and **mirrors that really start together on a young network still make the same first choice.** A fixed gap of 12 s between
+changed the workload before it was ever judged, and made it easier: 0.85 against 0.92 in the model. So **mirrors that really start together on a young network still make the same first choice.** A fixed gap of 12 s between
 them was too short on a busy machine, so each now waits until the ring lists the last one's copies.
 
 Three [judged runs](../lab/results/ca03bbe/cut-down-mirrors/runs.jsonl) of the cut-down copies broke no promise, and in the last the four mirrors held two copies of each of
 three collections. Their times mean nothing, because the relays stood still for 24-47% of each run on three shared cores. A fourth was stopped for that reason.
+
+**Not measured:** either workload at its size, when this was written, and readers of a topic with hundreds of public seeders. The table above has forty mirrors in all.
+In [the simulation of many mirrors](many-mirrors.md#a-thousand-in-the-simulator), each newcomer did fetch from topics with up to 300, in about ten seconds, but only 5 kB.
