@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import click
 
 from lanternfish import system
-from lanternfish.cli.full_disk import waits_for_room
+from lanternfish.cli.full_disk import NO_WAITING, waits_for_room
 from lanternfish.cli.options import (
     ADDRESS_PARAM_TYPE,
     RATE_PARAM_TYPE,
@@ -186,6 +186,10 @@ def relay(
     from lanternfish.runtime.loop_pacer import RELAY_SLICE_S
     from lanternfish.system.scheduling import ask_for_short_slices
 
+    if (
+        until_stdin_closes
+    ):  # A wait for room would heed no request to stop, and the daemon tries again anyway.
+        os.environ[NO_WAITING] = "1"
     if upnp and announce:
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
     if listen6 and ipaddress.ip_address(listen6[0]).is_unspecified:
