@@ -16,6 +16,9 @@ The relay is one more role in `library/roles.py`. Each side claims its role befo
 both pass. A hidden request that has served nothing yet, or the setting to seed downloads, also refuses the relay. Otherwise every
 download from the page would have been refused afterwards.
 
+That first had a race, which a test met once in eight runs: a request for a relay claimed its role for a moment before it was refused, and a
+hidden share that was starting just then failed, and waited two minutes. The relay now also looks before it claims.
+
 Hours reuse the rest that a quota causes. The relay reads the clock every five seconds, and sets no timer for the boundary, since laptops
 sleep and clocks change.
 

@@ -9,6 +9,8 @@ from playwright.sync_api import expect
 from lanternfish.api import Lanternfish
 from lanternfish.archive.invitation import Invitation
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.library.library import Library
+from lanternfish.library.roles import SeedingRoles
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.network_file import load_network_file
 from tests.cli.browser import click, look, page, visit  # noqa: F401
@@ -126,3 +128,19 @@ def test_a_relay_accepts_an_invitation(volunteer, newcomer, flag):
     )
     newcomer.start("relay", *flag, file if flag else link, "--upload=8Mbit", "--listen", *free_addresses(1))
     wait_for(lambda: load_network_file(Home(newcomer.home)) == network)
+
+
+def test_a_refused_relay_never_gets_in_the_way_of_a_hidden_share(tmp_path):
+    def read_choices_while_the_share_goes_on():
+        if not claims:
+            claims.append("tried")
+            claims.append(roles.acquire("hidden", tentatively=True))
+        return library.database.read_snapshot()
+
+    library, claims = Library(Home(tmp_path)), ["not yet"]
+    roles = SeedingRoles(library.database, read_choices_while_the_share_goes_on)
+    roles.acquire("hidden", tentatively=True)
+    claims.clear()
+    with pytest.raises(Refused, match="another internet connection"):
+        roles.acquire("relay")
+    assert len(claims) == 2

@@ -101,9 +101,11 @@ class OwnRelay:
                     return None
                 if self._home.of_own_relay.is_role_locked("relay"):  # The last daemon's is still draining.
                     return PREDECESSOR_POLL_S
+                held.callback(
+                    setattr, self, "_child", None
+                )  # Last, so that "off" means that the role is free.
                 held.callback(self._library.roles.acquire("relay"))
                 self._child = child = held.enter_context(self._start_child(terms))
-                held.callback(setattr, self, "_child", None)
                 assert child.stdin and child.stderr
                 held.callback(keep_from_children(child.stdin.fileno()))
             last_words = b"".join(deque(child.stderr, 1)).decode(errors="replace").strip()

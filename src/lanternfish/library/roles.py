@@ -87,6 +87,8 @@ class SeedingRoles:
         A request that may yet fail claims them `tentatively`, so that it decides no home's kind.
         Raises Refused if another command holds a conflicting role, or the home is of the other kind.
         """
+        if "relay" in roles:  # Even a claim that is refused at once could make a starting share fail.
+            self.refuse_relay_beside_hidden_seeding()
         with contextlib.ExitStack() as claims:
             for role in roles:
                 with self._changing:

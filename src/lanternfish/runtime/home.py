@@ -36,6 +36,7 @@ run/                        control sockets, locks, and the daemon's temporary f
 import contextlib
 import os
 import re
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -74,6 +75,8 @@ _OWN_ENTRY = re.compile(
     )(\.damaged-\d+)?""",
     re.VERBOSE,
 )
+# A lock is tested by taking it, so two threads that tested at once would take each other for its holder.
+_testing_lock = threading.Lock()
 
 
 class Home:
@@ -246,7 +249,8 @@ class Home:
     def is_role_locked(self, role: str) -> bool:
         try:
             if (path := self.path / "run" / f"{role}.lock").exists():  # There may be no room to create it.
-                system.lock_file(path)()
+                with _testing_lock:
+                    system.lock_file(path)()
         except OSError as error:
             return isinstance(error, BlockingIOError)
         return False
