@@ -28,7 +28,21 @@ take the first 4 s. `tests/client/test_previews.py` has the scene.
 | for none (3 seeds) | 13.6, 14.5, 15.4 s | 15.7, 15.8, 16.4 s |
 | **for the last piece only** (6 seeds) | 11.0 to 12.4 s | 15.9 to 18.0 s |
 
-The same rule might help all viewing on a slow line. It was not tried there, nor were these times measured with real processes.
+The same rule might help all viewing on a slow line. It was not tried there.
+
+**With real processes, both aims were missed.** `python -m lab.benchmarks.slow_line --seed 7501` has the same scene on the yardstick's emulator,
+in Chromium. Everything ran on one core, which other work also kept busy, so these few times are upper bounds, and cannot rank the designs.
+
+| | a screen of thumbnails | the map |
+|---|---|---|
+| **as it is** | 16.7 s, 864 kB received; 18.3 s, 873 kB | 21.5 s, 1,115 kB |
+| no redundant requests | 19.4 s, 763 kB | 20.9 s, 1,065 kB |
+| the previews' list fetched beside the collection's | 22.3 s, 815 kB | not run |
+| both | 15.8 s, 684 kB | 25.5 s, 1,141 kB |
+
+`lab/experiments/earlier_previews.patch` has the alternatives. The collection's own list took 3.9 to 5.6 s. The bytes are the best lead: the
+line carries 64 kB a second, so it was busy for most of each wait, with two to three times the size of the pieces. We guessed that redundant
+requests were the excess, but they explain only about 100 kB. Next, repeat this on idle cores, and sort what the reader receives by its purpose.
 
 **Left.** A screen whose thumbnails lie in two pieces, or a collection with thousands of pictures and so longer lists, takes longer.
 Only a scan's first page has a preview, and a PDF has none. Pictures are decoded one at a time, so a large archive needs several editions

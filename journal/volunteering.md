@@ -22,5 +22,11 @@ hidden share that was starting just then failed, and waited two minutes. The rel
 Hours reuse the rest that a quota causes. The relay reads the clock every five seconds, and sets no timer for the boundary, since laptops
 sleep and clocks change.
 
+**Faults, once, by hand,** on loopback with eight other relays, while readers downloaded 8 MB each and a script kept trying a hidden share.
+The relay was listed again 12 s after it was killed, and 12 s after its daemon was. All 15 downloads were right, and all 25 shares were refused.
+An earlier try waited in vain for the restarted relay to carry 200 kB. The second showed it carrying as little before the kill as after: it had a
+tenth of the others' speed. So no daemon has yet been killed while its relay had circuits to drain. Under Wine, the relay also started, stopped,
+and ended with its daemon.
+
 **Left.** Other homes and machines on the same line cannot be seen. Hidden seeding is allowed as soon as the relay has stopped, although
 old lists still show the address. The total carried starts again with the relay. The page does not offer UPnP.
