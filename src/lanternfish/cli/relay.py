@@ -186,9 +186,8 @@ def relay(
     from lanternfish.runtime.loop_pacer import RELAY_SLICE_S
     from lanternfish.system.scheduling import ask_for_short_slices
 
-    if (
-        until_stdin_closes
-    ):  # A wait for room would heed no request to stop, and the daemon tries again anyway.
+    if until_stdin_closes:
+        # A wait for room would heed no request to stop, and the daemon tries again anyway.
         os.environ[NO_WAITING] = "1"
     if upnp and announce:
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")

@@ -101,9 +101,8 @@ class OwnRelay:
                     return None
                 if self._home.of_own_relay.is_role_locked("relay"):  # The last daemon's is still draining.
                     return PREDECESSOR_POLL_S
-                held.callback(
-                    setattr, self, "_child", None
-                )  # Last, so that "off" means that the role is free.
+                # This runs last, so that "off" means that the role is free.
+                held.callback(setattr, self, "_child", None)
                 held.callback(self._library.roles.acquire("relay"))
                 self._child = child = held.enter_context(self._start_child(terms))
                 assert child.stdin and child.stderr
