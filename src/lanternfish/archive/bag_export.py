@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import os
 import shutil
 from collections.abc import Iterator
@@ -79,10 +80,11 @@ def export_as_bag(collection: LocalCollection, target: Path) -> None:
         copy = replace(
             collection, path=payload if manifest.is_folder else join_manifest_path(payload, manifest.name)
         )
-        for file in collection.files:
-            copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
-            with contextlib.suppress(FileNotFoundError):
-                shutil.copyfile(system.to_long_path_form(collection.path_of(file)), copy.path_of(file))
+        for _, siblings in itertools.groupby(collection.files, lambda file: manifest.files[file].path[:-1]):
+            copy.path_of((files := [*siblings])[0]).parent.mkdir(parents=True, exist_ok=True)
+            for file in files:
+                with contextlib.suppress(FileNotFoundError):
+                    shutil.copyfile(system.to_long_path_form(collection.path_of(file)), copy.path_of(file))
         # Verify the copy rather than the original, because the bag's checksums will be computed from the
         # copy.
         if differing := check_fixity(copy).damaged_or_missing_files:

@@ -12,7 +12,7 @@ kept.
 
 import itertools
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import replace
 from pathlib import Path
 
@@ -157,12 +157,8 @@ class EditionUpdate:
 
     def _first_protected_folder(self, earlier: Manifest) -> Path | None:
         """Returns a folder whose permissions would stop the merge, with the user's files still set aside."""
-        paths = [
-            join_manifest_path(self.final, *file.path)
-            for one in (earlier, self._manifest)
-            for file in one.files
-        ]
-        listed = _folders_above(paths)
+        parents = {file.path[:-1] for one in (earlier, self._manifest) for file in one.files}
+        listed = _with_ancestors(join_manifest_path(self.final, *parts) for parts in parents)
         for parts, entry in walk_folder_tree(self._disk, self.final):
             # An added folder moves in one step, so the folders inside it are only read.
             if entry.kind is EntryKind.FOLDER and not self._disk.permits(
@@ -194,7 +190,7 @@ class EditionUpdate:
         earlier = download_saved_at_path(self.aside, self._disk)
         if not earlier and self._earlier and self._disk.stat(self.aside):
             earlier = replace(self._earlier, path=self.aside)
-        if earlier:
+        if earlier and self._disk.stat(self.aside):
             self._merge_earlier_edition(earlier, saved_files)
         return bool(earlier)
 
@@ -230,15 +226,15 @@ class EditionUpdate:
         disk = self._disk
         listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
         new = LocalCollection(self.final, self._manifest, range(len(self._manifest.files)))
-        files = {new.path_of(file) for file in new.files}
-        duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in saved_files}
+        files = {*(new_paths := [*map(new.path_of, new.files)])}
+        duplicates = {self._manifest.files[file][1:]: new_paths[file] for file in saved_files}
         folders, earlier_folders = _folders_above(files), _folders_above(listed)
         # An added folder moves in one step. It may be empty, or hold another download and its records.
-        for parts, entry in list(walk_folder_tree(disk, self.aside)):
+        entries = walk_folder_tree(disk, self.aside)
+        for parts in [parts for parts, entry in entries if entry.kind is EntryKind.FOLDER]:
             path, new_path = self.aside.joinpath(*parts), self.final.joinpath(*parts)
             if (
-                entry.kind is EntryKind.FOLDER
-                and not (path in earlier_folders or new_path in folders)
+                not (path in earlier_folders or new_path in folders)
                 and files.isdisjoint([new_path, *new_path.parents])
                 and disk.stat(path)
             ):
@@ -322,4 +318,8 @@ def _read_marker(disk: Disk, marker: Path) -> bytes:
 
 
 def _folders_above(files: Collection[Path]) -> set[Path]:
-    return {folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)}
+    return _with_ancestors({path.parent for path in files})
+
+
+def _with_ancestors(folders: Iterable[Path]) -> set[Path]:
+    return {folder for one in folders for folder in (one, *one.parents)}
