@@ -26,7 +26,8 @@ class EntryKind(Enum):
 _KINDS = {stat.S_IFREG: EntryKind.FILE, stat.S_IFDIR: EntryKind.FOLDER}
 _DATE_LIMIT_NS = 1 << 63
 # Each sync waits for the disk to empty its cache, and the system does that once for all that wait together.
-MAX_SYNCING_THREADS = 16
+# More threads only queue for the interpreter's lock (journal/large-holdings.md).
+MAX_SYNCING_THREADS = 4
 MIN_PATHS_PER_SYNCING_THREAD = 32
 
 
