@@ -3,11 +3,11 @@
 Scans come as very many small files, on which we took 7 to 14 times as long as ordinary tools. One step of `share` was quadratic, and
 a daemon with 1,400 downloads in one folder was silent for minutes after a restart. `python -m lab.benchmarks.holdings` times all of these.
 
-## What was changed
+## The first changes
 
 | cost | cause | change | rejected |
 |---|---|---|---|
-| `get` waits for syncs | Each `fsync` waits for the disk to empty its cache. | Up to 16 threads sync a batch, and the system empties the cache once for all that wait. | `syncfs`, which waits for other programs. A spool file, since the files must be synced anyway before they get their names. |
+| `get` waits for syncs | Each `fsync` waits for the disk to empty its cache. | Up to 16 threads (now four) sync a batch, and the system empties the cache once for all that wait. | `syncfs`, which waits for other programs. A spool file, since the files must be synced anyway before they get their names. |
 | One manifest parsed up to six times | Each step of a check reads the download's record again, on purpose. | Equal manifests are one object for as long as any is in use. | Parsing on first use, which might fall on the event loop. |
 | Passes over every file | A `Path` costs as much as the system call, and `get` and `verify` made up to seven calls to `stat` for a file. | The last step of a download uses its scan's entries. Dates are compared folder by folder, and a file's generation is read only if its change time is later than the record. | Strings in place of paths throughout `Disk`. `pathlib`'s private constructors. |
 | Known files | Two queries for each file, each with its own lock, decoded every namesake. | One transaction asks for 400 traits at a time. Files with one name, size and date share one reading of their namesakes. | A limit on namesakes, which would let rot pass. |
@@ -23,7 +23,7 @@ a daemon with 1,400 downloads in one folder was silent for minutes after a resta
 ## Measurements
 
 All are from a machine with two to ten runnable processes for each core, so processor seconds mean more than elapsed ones. Old is fc2e646a. Each cell has three runs.
-Larger runs of the benchmark's `files`, `downloads` and `collections` starved and were ended, so **no row was measured at its full size.**
+Larger runs of the benchmark's `files`, `downloads` and `collections` starved and were ended, so no row was measured at its full size then. [That came later](#at-full-size).
 
 The steps on small files were instead run in one thread, without a network, in memory, old beside new. These are the processor seconds of 20,000 files, times five.
 
@@ -63,18 +63,106 @@ Whole commands on 10,000 files of 1 kB, on a virtual disk, once the machine had 
 | `verify` | 2.1, 2.1, 2.3 (2.1) | 1.0, 1.0 (0.9) |
 
 **So `get` has gained nothing that these runs show, and costs a third more processor time,** probably in the syncing threads. They shortened a lone commit, which
-had no event loop to contend with. If 100,000 files show the same, set `MAX_SYNCING_THREADS` to 1, or sync outside the interpreter.
+had no event loop to contend with. [Later runs](#syncing-small-files) found where they gain.
 
 With 1,500 downloads in memory, a restarted daemon answered after 1.8 s, another `get` took 0.14 s, and a later `list` 0.04 s, in one run.
 Before that, one with 2,000 had answered 9.6 s (4.2) after a restart, in one run. The search for earlier updates still took most of its workers' time then, and has since been shared.
 
-## What still separates them from the roofline
+## The second changes
 
-- **`get`** makes about 17 system calls and four paths for a file, where `cp` makes five calls. A commit writes and then syncs, and does not overlap the two.
-  Writing through a folder's descriptor, and syncing before the file is closed, would need a `Disk` that takes batches.
-- **`share`** lists the folder twice, writes two rows of the index for each file, and encodes its hashes for four records.
-- **Hashing** is limited by the reading thread, which copies each byte twice and spent 0.5 s on a GB. 4 GB/s probably needs reads straight into the shared memory.
-- **The gateway** still opens a mirror's ledger for each piece's proof, which is a quarter of a read, and parses the link for each piece.
-- **`status`** reads the network file, to warn of a testing network, and so imports the cryptography. Deferring those imports saved nothing, and was undone.
-- **5,000 collections** were not changed. In a profile of 1,000, proofs of work took 20%, announcements' handshakes 9%, scans 12% and the review 5%.
-- **A request** still lists its folder of records several times. Of the other commands, only one small run exists, in which `get --update` cost the most.
+They followed sampled profiles of the real commands at full size. Those were taken on a busy machine, so a share of a profile is all that most have by themselves.
+
+| cost, in the profile | change |
+|---|---|
+| Walks made a `Path` for each entry: 1.1 s a walk of 100,000, of which `get` and `verify` make up to two. A seed's check did too: 2.1 s. | Both use `Disk.examine`. |
+| A new seed read its link's record back, and parsed the manifest again: 1.5 s of a large `share`, and 7.8 of 85 s for 5,000 collections. | It is given the scan's result. |
+| Looking for other paths' caches, one name at a time: 0.8 s. | A large collection lists the cache once. |
+| The index of known files was filled row by row, in random order: 2.1 s. | It is filled in order, 128 rows at a time. Its own gain was not measured. |
+| `get` again read every file's generation: 1.1 s. | An untouched file keeps its recorded one. |
+| The hashing thread copied each byte twice. | It reads up to 1 MiB straight into the shared memory, for up to seven helpers. |
+| A gateway opened the ledger for each piece (1.1 of 7 s a GB), parsed the link (5%), and joined each run of pieces. | Proofs are read 32 at a time, and the other two are gone. |
+| The interpreter's last collection, and those during imports: 0.04 s of each command. | Neither runs. |
+| An update and a bag made paths that only folders needed. | Updating 10,000 files went from 5.3-5.6 to 4.5-4.7 processor seconds, and their bag from 2.1-2.5 to 1.7-2.0. |
+
+Using the listing's inode numbers in `hash_files` would save 0.3 s. It was undone, because the tests of files in doubt rot a file through `inode_and_ctime`.
+
+## Syncing small files
+
+The first table has microseconds for a file of 1 kB, written and synced 6,144 at a time by a bare script, with processor time in brackets.
+The disk was virtual, with ext4 and no journal. The busy runs had other programs syncing to it.
+
+| design | quiet disk, one run | busy disk, three runs |
+|---|---|---|
+| one thread | 159 (93) | 1,119, 762, 615 (110) |
+| write, then sync in 4 threads | 126 (111) | 237, 129, 201 (93) |
+| write, then sync in 16 threads | 126 (168) | 129, 105, 123 (100) |
+| start the writeback in the 4 threads too | | 145, 126, 177 (85) |
+| one thread syncs a quarter of the batch behind the writer | | 1,276, 634, 567 (104) |
+| 4 threads each write and sync | | 107, 171, 180 (105) |
+| 4 processes each write and sync | | 147, 184, 111 (104) |
+| no sync at all | 31 | 72, 39, 31 (35) |
+
+These are the seconds of a whole `get` of 25,000 files, in turn, on the busy disk.
+
+| design | elapsed | processor |
+|---|---|---|
+| one thread | 11.4, 27.2, 32.3 | 7.8, 8.8, 9.0 |
+| **4 threads** | 9.1, 14.5, 16.5 | 9.0, 8.2, 8.1 |
+| 16 threads | 12.3, 16.8, 16.0 | 8.2, 8.4, 8.1 |
+| 4 threads that sync during the writing ([patch](../lab/experiments/overlapped_syncs.patch)) | 18.9, 14.9, 18.0 | 10.7, 9.5, 9.6 |
+
+So threads gain where a sync is slow, and sixteen cost much processor time where it is quick. Four are kept. The run below still had sixteen.
+Overlapping was a wrong guess: the writer then spent 12 s in creating files, probably waiting for folder blocks that the syncs were writing.
+Helper processes gain nothing over threads. **No design got a file below 105 microseconds, since each sync waits for the disk.** Only `syncfs`
+avoids that, and it waits for other programs. Using it only while the system has little unwritten data was considered, and not built.
+
+## At full size
+
+[The manual](../docs/performance.md) has the rows and their method. These are the elapsed seconds of each trial at 6f61e42e, on an idle machine on which all sections ran at once.
+A limit of 570 s cut some trials off.
+
+| row | fc2e646a | now | what separates it from its roofline |
+|---|---|---|---|
+| `share` | 32.3, 26.0 | 17.5, 11.0, 11.8 | Hashing is 3% of it. The rest is about ten passes in Python over every file: two listings, the manifest's encoding and checks, the index of known files, the review's stamps and four records. |
+| again | 4.5, 3.6 | 2.9, 2.0, 2.2 | One listing with its checks of names, 1.1 s, and two commands' starts. |
+| `get` | 56.7, 46.5 | 46.9, 36.4 | It took 47-60 processor seconds, against 35-44. The disk's floor is 13 s, and the audit adds 4. Each of the writer's six system calls a file also gives up the interpreter's lock to the event loop. |
+| `get` again | 22.8, 23.4 | 11.2, 9.0 | It scans twice, and reads small files twice. |
+| `verify` the download; the share | 18.7, 24.9; 12.8, 14.7 | 6.8, 5.7; 6.8, 6.8 | Parsing the manifest, two walks, and a `Path` for each file that is read. |
+| `share`; `verify` 8 GB | 9.8, 9.1, 9.6; 9.5, 9.4, 8.8 | 2.9, 2.8, 2.8; 2.4, 2.2, 2.2 | That is 2.8 and 3.6 GB/s with the command's start and the announcement, which take about 0.9 and 0.5 s for a tiny input. Threads, helpers with copies, and direct reads have been tried. |
+| the same for 2 GB in files of 2 MB | 3.6, 3.4, 3.3; 3.0, 3.0, 2.6 | 2.2, 2.0, 2.0; 1.7, 1.6, 1.7 | The helpers drain after each file. |
+| publish 5,000 | 71.9, 67.0 | 66.5, 49.1, 55.5 | A scan costs 5 ms, spread over a dozen steps and three connections to SQLite. Announcements and their proofs of work take a third. |
+| correct one | 20.5, 17.0 | 24.2, 19.8, 17.7 | **No gain.** Two thirds of the daemon's time went on first announcements that were still under way. |
+| gateway, 1 GB | 10.6, 7.7, 9.3 | 6.1, 5.5, 5.1 | Three threads share the lock: a third each for reading and hashing, the node's loop, and HTTP. Each piece is still a task of its own in two of them. |
+| 500 downloads: ask for all; restart; one more | 39; 5.7; 0.10 | 14; 1.5; 0.16 | See below. |
+| `status`, ten times | 2.19, 2.20, 2.55 | 1.28, 1.33, 1.54 | Python, `click` and `logging` are 0.06 s of each. |
+| `catalogue subscribe` | 5.1, 5.2, 5.2 | 1.9, 1.6, 1.9 | A cold `get` of 1 kB takes 1.3 s. Two loops then poll every 0.25 s, and waking them was not tried. |
+| five cold `get`s of 1 kB; of 20 MB | 6.7, 6.6, 6.9; 14.6, 15.8, 15.0 | 7.1, 6.1, 7.0; 16.4, 13.8, 15.7 | They are no slower, within the spread. |
+
+**10,000 downloads were not measured,** because asking for them did not end in time. Each request lists the folder of records three times, in search of
+interrupted swaps, which was 55% of the daemon's time with 8,000 records. So a series of requests grows with its square. The journals need a folder
+of their own, which changes the format of a download folder. A restart does not list it for each download.
+
+**Holding back the announcements** during a publisher's request ([patch](../lab/experiments/respite.patch)) showed no gain in one pair on an overloaded machine: correcting
+one of 2,000 titles took 8.5 processor seconds with it, and 8.4 without. It deserves a run on an idle one. The correction also validates and lists every path,
+at about 1.5 ms each, so 3 s needs an edition that is signed without a review of unnamed paths. That was not built.
+
+## The other commands and calls
+
+The benchmark's `others` ran at 6f61e42e with 5,000 files and 100 collections, and with four times as many. These are its slowest rows, in seconds. All others took under 0.6.
+
+| | small | large |
+|---|---|---|
+| `get --update` | 4.1 | 15.9 |
+| `verify --accept` | 1.8 | 7.4 |
+| `share --exclude` | 1.9 | 6.7 |
+| `get` | 2.5 | 6.6 |
+| `bag`; `verify` of the bag | 1.6; 1.2 | 6.1; 3.7 |
+| `share` with one more file | 0.9 | 3.2 |
+| `files`; `get --only` | 2.0; 2.4 | 3.1; 2.5 |
+| the API's `look`; `preview_edition` | 1.1; 0.17 | 1.3; 1.35 |
+| `catalogue subscribe`; `update` | 1.3; 1.1 | 1.3; 1.0 |
+
+Only the update and the bag were improved afterwards, by a sixth each. `preview_edition`, and `export` and `home` at under 0.2 s, grew eightfold or more in this one run, which was not looked into.
+
+The page was timed only through those calls. `lab.benchmarks.browser` ran twice on an overloaded machine, and each time a photograph failed to arrive: within 120 s, and then within 30 s,
+while the page said that the network was busy. The cause is not known.
