@@ -1,7 +1,7 @@
 # The whole peak on real machines
 
 **Neither question below was answered in full.** The whole peak did not run, and the two runs with enough cores left
-records of only their first six minutes. There is no p50 or p95.
+records of only their first six minutes. There is no p50 or p95. [A later run](disaster.md) took the quarter to its end.
 
 ## The questions
 

@@ -1,9 +1,10 @@
 """Merges the machines' digests into one verdict, with the judge's figures and the same ideal."""
 
+import copy
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from statistics import fmean
 from typing import Any
@@ -66,7 +67,8 @@ class Report:
         self.judged = [member for member in self.survivors if member.collections[0] in alive]
         # The ideal model would wait for ever for downloads that have no source in it. So it leaves out those
         # that cannot finish, and takes heirs for seeders. Both can only shorten the ideal times.
-        self.ideal = cast.ideal_seconds(self.judged, more_seeders=list(heirs.values()))
+        self._heirs = list(heirs.values())
+        self.ideal = cast.ideal_seconds(self.judged, self._heirs)
         self.took = {member: (self.saved(member) or math.inf) - member.start_s for member in self.judged}
         self.ratios = [self.took[member] / self.ideal[member] for member in self.judged if not member.patient]
 
@@ -202,10 +204,24 @@ class Report:
     def _disaster(self) -> dict[str, float]:
         relays = self.cast.of("relay")
         destroyed = sum(relay.up_mbit for relay in relays if not _survives(relay))
+        ideal = self._ideal_among_all()
+        ratios = [self.took[member] / ideal[member.name] for member in self.judged if not member.patient]
         return {
+            **{f"ratio_among_all_p{p}": percentile(ratios, p) for p in (50, 95, 100)},
             "capacity_destroyed": destroyed / sum(relay.up_mbit for relay in relays),
             "recovery_s": self._recovery_s(),
         }
+
+    def _ideal_among_all(self) -> dict[str, float]:
+        """The ideal times, by name, if the downloads that could not finish take their share while they can.
+
+        So that the model comes to an end, everything that was destroyed returns when the run is over.
+        """
+        cast, end_s = copy.deepcopy(self.cast), max(digest.end_s for digest in self.digests)
+        for member in cast.members:
+            member.outages = [replace(each, end_s=min(each.end_s, end_s)) for each in member.outages]
+        ideal = cast.ideal_seconds(cast.of("downloader"), self._heirs)
+        return {member.name: seconds for member, seconds in ideal.items()}
 
     def _recovery_s(self) -> float:
         """The seconds from the first fault until the network had recovered."""

@@ -94,6 +94,14 @@ def test_a_download_that_was_saved_before_its_seeder_died_is_timed(tmp_path):
     assert 1 < figures["ratio_p95"] < 2
 
 
+def test_a_destroyed_download_takes_its_share_of_the_ideal_while_it_lives(tmp_path):
+    pair = replace(WORKLOAD, downloaders=[replace(group, count=2) for group in WORKLOAD.downloaders])
+    figures = verdict(tmp_path, [STARTED, STARTED, SAVED], away=["17@70"], machines=18, workload=pair)
+    assert figures["ratio_p95"] == pytest.approx(200 / 110.4, rel=0.01)
+    # The two shared the seeder for a minute.
+    assert figures["ratio_among_all_p95"] == pytest.approx(200 / (110.4 + 30), rel=0.01)
+
+
 def test_content_that_a_user_uploads_is_counted_by_the_kind_of_seeder(tmp_path):
     record = records.Recorder(tmp_path, 0)
     record.now = lambda: 0
