@@ -48,7 +48,7 @@ We added up the loop's processor time by step, on a third of `peak` and six core
 | A home relay: 55-75 us a cell on that machine | 16-18, for a bare forwarder in C | A turn has nine cells, and starts with cold caches. The kernel takes 23%, `cryptography` 12%, and Python's objects and interpreter 41%, in which no function exceeds 8%. Longer turns would spend the third promise's margin. [Slots in place of objects](cell-plane.md) remain the next step. |
 | A slow reader: 130 s/GB, or 275 if it seeds | about 13, a fast reader's cost | Waking, and its two ticks of ten a second. A seeding reader could rest for longer too, if its pacing made up for the rest. |
 | `sprint` and `fan-out` | 600 Mbit/s; 1,800 for one seeder | Unchanged: see [Fast lines](fast-lines.md#what-still-separates-each-figure-from-its-roofline). |
-| The largest client: about 128 MiB | 47 after its imports | See [below](#the-largest-client). Chunks that are read ahead take about 24 MiB, copies of those in flight 15, the cache of parcels 12, and 270 connections' objects 15. |
+| The largest client: 143 MiB | 47 after its imports | See [below](#the-largest-client). In a smaller scene, by our estimate, chunks that are read ahead take 24 MiB, copies of those in flight 15, the cache of parcels 12, and 270 connections' objects 15. |
 | A full relay's uplink | 100% | The margin takes 0.5%, and pauses about 1% by design. |
 
 ## The largest client
@@ -61,4 +61,19 @@ We ran `peak`'s public seeder alone, with 50 readers and eight relays, for 70 to
 | chunks that are read ahead are copied in runs of 12, and not 96, so that they are freed as they go | 139 |
 | one heap for all threads. Each collection's reading thread had kept its own, of 4 to 9 MiB | **128.3** |
 
-Neither changes a datagram. The whole of `peak` was not run again. Reading half as far ahead would save about 7 MiB more, but 270 connections share a cache of 48 parcels, so nearly every further read would hash a whole piece.
+Neither changes a datagram. **On the whole of `peak` the largest client still took 143 MiB,** so the aim is missed. We did not record which node that was. If it is this seeder, it probably had more connections there, since 512 are allowed
+and each costs about 0.2 MiB. Reading half as far ahead would save about 7 MiB more, but 270 connections share a cache of 48 parcels, so nearly every further read would hash a whole piece.
+
+## The whole peak, on an idle machine
+
+One pair in turn on 32 cores, seed 7404, from start to end:
+
+| | relays, s/GB | users | both | largest client, MiB |
+|---|---|---|---|---|
+| fc2e646a | 278 | 279 | 558 | 139 |
+| 6f61e42e | 262 | 243 | 506, or **0.91** | 143 |
+
+That is nearer to 0.8 than the starved runs above, but still a miss. A fresh profile of the busy seeder, and of readers that seed, found nothing local: Python's runtime took 46 and 51%, the kernel 17 and 18%, and `cryptography` about a tenth. Apart
+from the interpreter's loop and switching between processes, no function had over about 3%. The designs so far are [the compiled cell plane](cell-plane.md), [longer turns for slow users](long-turns.md), and [the free list and longer turns at relays](fast-lines.md#relays-and-the-peak).
+
+`sprint` and `fan-out` were not run again, so the single heap's effect on a very fast transfer is not measured.
