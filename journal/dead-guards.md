@@ -49,6 +49,27 @@ flooding every middle off the list shows one guard through 14 of them either way
 
     python -m tests.attackers.side_channels.successive_middles
 
+## When a third of the relays die
+
+A lane needs two relays, so half of all lanes then die, and a third of the seeders have fewer than three left until a new list comes. On `evening`, lanes had held back half of all connections after its deaths. We expected
+to need spares sooner: whenever fewer than three lanes work, within the same budget of two.
+
+    python -m lab.experiments.flow_model "until=401 delist_s=720" "until=401 delist_s=720 spare_below=3" --workloads thinned --seeds 4 --in-full
+
+| 300 relays and 1,000 downloads, in the model | relays busy, 56 s after the deaths | connections that lanes hold back: before; 56 s after |
+|---|---|---|
+| the list drops the dead after 25 s | 94% | 38%; 32% |
+| after twelve minutes | 94% | 38%; 30% |
+| and spares stand in below three lanes | 94% | 38%; 28% |
+| or all six lanes are used | 94% | 35%; 29% |
+
+With packets (76 relays at a quarter of their speed, 62 long downloads, 22 relays killed, seeds 7414 and 7416), 65-81% of the connections died. Relays were as busy as before after 10-15 s, and a lane was the fullest hop of 4-15% of the connections.
+**So lanes do not limit a full network that has lost relays at random, and we changed nothing.** Earlier spares would also have let a peer reach them by flooding four middles, and not six.
+
+`evening` is different, because it kills the four *busiest* relays of 50, and throttles the next four. In a traced run one seeder's three lanes each crossed a throttled relay, at 6-9 chunks a second, while its fourth guard had room but no listed middle.
+One guard of 14 Mbit/s carried 108 connections, beside a `seed` relay of 12 that carried none as a guard and was 37% busy. Every cure for that is a further guard or middle, at a moment that a peer can bring about.
+[Those that we built](pinned-hops.md#after-many-relays-die) gained nothing, except for six lanes at all times.
+
 ## What remains
 
 - Until some spare or authority has answered, which takes about 25 s, a user with six dead guards cannot tell them from blocked UDP. Its message names both causes.

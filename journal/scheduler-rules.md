@@ -40,4 +40,13 @@ We ran two simulated crowds of forty downloaders on seeds 1 to 3. Each entry is 
 little margin and the simulator has plenty, so each deletion needs ten runs of `symmetric.py` first. `fair-part` also needs a scene in which a user joins others who have used up the grants.
 
 **Dropping stale cells may do harm.** Without it, a starting crowd's seeders sent 6 to 8% less, and as much or more arrived. On real processes, relays in half of `evening` dropped 0.8% of their cells as stale,
-and another 0.6% because their circuit had closed. The rule bounds a closed circuit's memory, so a longer limit is the thing to try.
+and another 0.6% because their circuit had closed. The rule bounds a closed circuit's memory, so we tried a longer limit, on the cost budget's networks and seeds 7426 to 7429. These are the means.
+
+| cells are stale after | `full`: relayed bytes | Mbit/s | `overload`: relayed bytes | Mbit/s |
+|---|---|---|---|---|
+| 1.5 s | 5.05 | 1.46 | 7.93 | 0.048 |
+| 4 s | 5.04 | 1.46 | 8.00 | 0.047 |
+
+**That guess was wrong.** Whole downloads gain nothing, and under overload all four seeds cost a little more. The limit stays.
+
+The five rules without a gain also stay. Real crowds kept their 50 ms in only six runs of ten with all of them, on a host that withheld processor time, so no run there could have shown that a deletion was harmless.

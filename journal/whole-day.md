@@ -40,6 +40,41 @@ These are a tenth of that day (`whole-day-40000-40-0-0.1`, seeds 7411 and 7412),
 **More paths help, and more claim hurts.** Earlier floors on the number of connections had always lost, because a connection then *was* a claim. The limit of 400 dated from that time, and at a quarter of the weight it meant
 that a download stopped where a full connection would have got 1,600. Small downloads pay 6% at p95. The rule acts only while some 300 MB or more are left, so the model's `evening`, `wide` and `peak` did not move.
 
+## The whole day, before and after
+
+Each row is one run of all 3,000 relays, on seed 7410. *Repeats* are the downloads of a collection that somebody else has downloaded that day. Cells are p95 / the worst ratio.
+
+| repeats | | p50 | all | 200 MB to 1 GB | 1-5 GB | 5-20 GB | relays busy at the peak |
+|---|---|---|---|---|---|---|---|
+| 20% | before | 1.22 | 2.42 / 118 | 1.61 / 118 | 2.05 / 21 | 4.78 / 13 | 85% |
+| | after | 1.21 | **2.04** / 118 | 1.69 / 118 | 1.84 / 21 | 3.13 / 19 | 89% |
+| 40% | before | 1.21 | 2.34 / 21 | 2.07 / 4.3 | 2.18 / 21 | 3.64 / 15 | 84% |
+| | after | 1.20 | **2.23** / 21 | 2.22 / 4.1 | 2.14 / 21 | 2.39 / 9.3 | 88% |
+| 60% | before | 1.22 | 2.47 / 12 | 2.34 / 4.1 | 2.55 / 12 | 3.22 / 10 | 83% |
+| | after | 1.20 | **2.49** / 12 | 2.53 / 4.6 | 2.51 / 12 | 2.08 / 7.0 | 87% |
+
+So the largest downloads gain a third, the smallest lose 5-8%, and the day as a whole gains from 16% to nothing. **The target of 2.0 is missed on all three,** and real runs have been slower than the model.
+The tenth gained more because its peak was fuller. At the peak about 800 to 1,300 downloads run at once, and not 10,000, since short ones go first and leave. The very worst ratios did not move. By their size, they are downloads that
+had not quite ended when their last seeder fell asleep, where the ideal had. We did not trace them.
+
+## Five times the users
+
+A run of all 200,000 would have taken hours, so these are a tenth of everything (`step=10`, `whole-day-200000-40-0-0.1` and `-40-5-0.1`), with the counts multiplied by ten. The catalogue is the same, so about two thirds are repeats.
+Mirrors are public, have 50 GB and 4-24 Mbit/s, and hold collections in proportion to their demand. One user in twenty keeps one, and half are online. No download arrives after the first day.
+
+| | p50 / p95 | p95 by size, as above | worst | public bytes | most downloads at once | the last ends after |
+|---|---|---|---|---|---|---|
+| no mirrors | 2.27 / 3.78 | 3.33, 5.62, 14.5 | 105 | 33% | 91,000 | 3.5 days |
+| mirrors | 1.41 / 2.36 | 2.34, 2.25, 4.17 | 79 | 72% | 74,000 | 2.8 days |
+| mirrors, and no lines at the guards (`turns=0`) | 0.46 / 1.68 | 1.34, 1.70, 3.88 | 78 | | | |
+
+**Relays' uplinks break first, and nothing in the software can mend that.** They are 95% busy, and a day's demand is over three times what they carry, or over two and a half with mirrors. The ratios look mild only because the ideal has a backlog too,
+and counts the mirrors as seeders. Such a network needs more relays, nearly in proportion.
+
+**The next thing to break is the order.** Above some 38,000 downloads the guards' places are taken, and [turns](turns-at-the-guards.md) of three minutes replace the size rule. Turns were designed on downloads that end in one turn. With gigabytes they
+are equal shares, which is the slowest order, and the median triples. The last row is only a bound: the model has no packets, and so none of the waste that turns were built to prevent. The design to try is a download that waits longer before its next turn the more it has left,
+which tells no guard a size outright. The model also has one line for all guards. By calculation, a real guard of 150 Mbit/s runs out of its 1,024 tickets at about 90,000 downloads, and then lets the rest through.
+
 ## With real processes
 
 `lab/benchmarks/workloads/long-reads.json` has eight downloads of 3 GB on 28 relays, cut off after 100 s. The judge ran it with and without the change, side by side on five cores each.
