@@ -140,13 +140,47 @@ These are points of relays' capacity, from the model's rows above. Each line lif
 The first two losses are the price of hiding guards. The last line is not all traced. In five simulated evenings, relays that held their downlinks to be full had up to 23% of the idle capacity, mostly after a throttle
 had ended, and that has since been mended. Connections had nothing to send for a quarter of their time. Half of that was in a download's last 2,000 chunks.
 
-| target | designs that were built and run | why it is missed |
-|---|---|---|
-| `wide` and `evening` 88% busy | redraws by class, timing two circuits, classes for guards and lanes, own rates for guards, six lanes, reserve lanes, both kinds of weight | Only exact prices at all five relays reach it in the model, and those would show guards |
-| their p95 at 0.65 of fc2e646a's | the same, and the size rule | The bound takes a tenth more off `wide`'s, and an eighth off `evening`'s. The rest needs more lanes |
-| `peak` 1.4 / 1.85 | the size rule, redraws, both kinds of weight | The model now gives 1.32 / 1.90, and perfect balance 1.27 / 1.78 |
-| `duel-busy` 1.5 / 1.9 | the same | Weights that could rise gave 1.45 / 1.96 in the model. Perfect balance gives 1.43 / 1.81 |
-| a twentieth, 1.55 / 2.0 and 92% | the same, and age | The model now meets it, at 1.53 / 2.00 and 93%. Real runs have been 1-13% slower than the model |
+The last line now has figures for all but `peak`: -4 for `wide`, -5 for `evening` (-10 in disturbed runs), -1 for `duel-busy`, and -7 for `day`. In the runs of `wide` and `day`, the fastest relays stood still for 6-16% of the time. The first piece also came later there than at fc2e646a, after 8.5 s and not 7.1 at p95, which is not traced.
+
+### Each target
+
+Judged figures are means of three seeds, and ratios to fc2e646a are on the same seeds. [docs/performance.md](../docs/performance.md#targets) has each run. The *floor* is the model with all relays as one, on 48 seeds from 7411.
+
+| target | judged | the model; its floor | designs that were built and run | what separates it from the floor |
+|---|---|---|---|---|
+| `wide` 88% busy | **77%,** from 68% | 81%; 95% | redraws by class, timing two circuits, classes for guards and lanes, own rates for guards, six lanes, reserve lanes, weights that fall, weights that rise | The first two lines above. Only exact prices at all five relays reach 88% in the model, and those would show guards |
+| `evening` 88% busy | **79%,** from 73%, in the one undisturbed pair | 83%; 97% | the same | The same. After its deaths, two or three `seed` guards [hold back up to 60% of the connections](dead-guards.md#when-a-third-of-the-relays-die) |
+| `wide`'s p95 and worst at 0.65 | **0.94 and 0.99.** The median is at 0.90 | 2.10; 1.59 | the same, and the size rule | Even the floor is 0.68 of the model without any of these designs, at 2.34. Among 28 downloads, p95 is the second worst, and it moved from 0.79 to 1.17 between seeds |
+| `evening`'s, at 0.65 | **0.86 and 0.87** | 4.87; 2.53 | the same | Exact prices on the same paths take an eighth off. The rest needs more lanes, and so more guards |
+| `day`'s p95 at 0.7, and no size slower | **0.81.** Of nine medians by size, eight fell and one rose by 4% | 4.23; 2.98, on the first table's seeds | the same | The largest third, whose worst ratios are 5.5-9. They go last by design, and [every equalising rule lost](who-goes-first.md) |
+| `peak` 1.4 / 1.85 | see the same page | 1.29 / 1.84; 1.31 / 1.75 | the size rule, redraws, both kinds of weight | Little: the target is within 6% of the floor |
+| `duel-busy` 1.5 / 1.9 | **1.63 / 2.15** | 1.58 / 2.07; 1.47 / 1.82 | the same | The target is within 4% of the floor. Weights that could rise gave 1.45 / 1.96 in the model, and failed their attack |
+| a twentieth: 1.55 / 2.0, worst 4, 92% | **1.62-1.68 / 2.00-2.04, 4.5-4.7, 89-90%** | 1.50 / 1.99, 93%; 1.48 / 1.93 | the same, age, and dating newcomers | Newcomers are 4 idle points, and the model has none. The worst is one early arrival |
+| `single-public` and `worst-links` lose at most 3% | They gained 2% and 3%, on three seeds each | | | |
+| `swarm` does | **Not judged.** One disturbed pair of `third-of-swarm` went from 1.39 / 2.12 to 1.44 / 2.09 | | | It needs 32 idle cores |
+| the shared lines do | **Not settled:** see below | | | |
+
+`yardstick/lines.py` ran ten pairs, old and new at once. In seven the emulator fell behind (a lateness of 0.02-0.13), and the new ratio was from 0.72 to 1.44 of the old. The other three were a reader beside a video, at 1.78 against the new 1.92 and 1.26 against 1.22,
+and a seeder beside CUBIC, at 1.19 against 1.13. The raw results are in `lab/results/6f61e42/other-workloads`.
+
+### The last search
+
+We tried about thirty more variants in the model, on 96 or 192 seeds of `evening` and 12-48 of the others. Cells are the change in `evening`'s p95, whose standard error is about 2%.
+
+| | |
+|---|---|
+| redraws at any class | -5%, and a point of capacity. Nothing on `wide`, `duel-busy` or a twentieth. On 48 other seeds, -3% |
+| the same, only while each connection has 1,500 chunks left to repay it | -3% |
+| no preference for complete seeders, so that more lanes are used | -3%, and -1% on other seeds |
+| guards and middles from more of the relays, other duties, other powers of a lane's rate, a least weight of an eighth | -2% to +5% |
+| four lanes | -5% |
+
+None was built. Redraws at any class build more circuits than the cost budget allows, and with 21% of noise in one judged pair, 5% would take some seventy pairs to show.
+
+**Public lines cannot be filled by preference.** On four seeds of a twentieth, which gave 1.50 / 2.00, preferring a full public seeder gave 1.51 / 2.04, and doubling the price of hidden paths 1.55 / 2.03. Those lines idle only once their
+readers have finished, so filling them means delaying those readers. **A claim that rises with the stretch,** which was meant for the early arrival, gave 1.63 / 2.00 and a higher worst ratio.
+
+What did gain was [more paths for very large downloads](whole-day.md), which none of these workloads has. That entry also corrects the tie that we reported above for the attack on a guard.
 
 ## Leads
 

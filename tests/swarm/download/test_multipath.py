@@ -104,6 +104,8 @@ def test_sizes_from_200_mb_to_20_gb_are_ordered_and_none_is_left_with_one_connec
         target_claim(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900) for megabytes in (200, 1000, 20_000)
     )
     assert DEFAULT_MULTIPATH_PARAMETERS.max_size > small > 2 * middling > 3 * large
+    counts = [target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 1000, mb * 900) for mb in (200, 20_000)]
+    assert counts[0] == small > counts[1] > large
     assert target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 20, 20_000 * 900) == 2
 
 
