@@ -1,7 +1,7 @@
 # Performance of earlier commits
 
-[docs/performance.md](../docs/performance.md) describes one commit. This entry keeps every figure that was published
-there before, from the first working version (79e9ced) up to 2c8f69c. Words such as "now" and "latest" refer to the
+[docs/performance.md](../docs/performance.md) describes one release. This entry keeps every figure that was published
+there before, from the first working version (79e9ced) up to [release 0.2.0](#release-020). Words such as "now" and "latest" refer to the
 commit that each section names.
 
 ## Against the yardstick
@@ -334,3 +334,221 @@ seed before they finish, which the ideal does not allow for. At the target's pea
 full speed, the relays' 91 Gbit/s would be the limit instead. At the measured 6.9 relayed bytes for each one verified,
 where the ideal allows 3.5, that is 1.3 Mbit/s a download, and a ratio of about 2 if every relay were kept full. This
 was not measured.
+
+## Release 0.2.0
+
+These are the tables of 78392f9, with the targets of that time. Most runs were made shortly before it, and shared the machine, each on its own cores. [Another entry](figures-of-0.2.md) lists every run, and
+[lab/results/78392f9](../lab/results/78392f9) has the raw results. A dagger marks a run on an overloaded machine.
+
+### Download times
+
+`peak` is the workload that matters most: it is the target network's busiest hour, at a hundredth of its size. Each
+workload's file begins with a description.
+
+| workload | seeds | time ÷ ideal, p50 | time ÷ ideal, p95 | machine |
+|---|---|---|---|---|
+| [duel-busy](../yardstick/workloads/duel-busy.json) | 861, 862, 863 | 1.85, 1.63, 2.03 | 2.16, 1.87, 2.59 | 32 cores (load 20) |
+| [no-udp](../yardstick/workloads/no-udp.json) | 861, 862, 863, 864, 865, 901, 902, 903, 904, 905 | 1.07, 1.09, 1.07, 1.08, 1.08, 1.09, 1.07, 1.09, 1.07, 1.08 | 1.07, 1.09, 1.07, 1.08, 1.08, 1.09, 1.07, 1.09, 1.07, 1.08 | 32 cores (load 25) |
+| [overload](../yardstick/workloads/overload.json) | 861, 862, 863, 901 | 1.98, 1.80, 1.96, 1.69 | 2.93, 2.77, 2.85, 2.79 | 32 cores (load 27) |
+| [peak](../yardstick/workloads/peak.json) | 861, 862, 901, 902, 903, 903 | 1.67, 1.55, 1.56, 1.41, 1.49, 1.48 | 2.27, 2.17, 2.17, 1.81, 2.06, 1.98 | 32 cores (load 29) |
+| [peak-patient](../yardstick/workloads/peak-patient.json) | 901 | 1.27 | 1.82 | 32 cores (load 25) |
+| [real-content](../yardstick/workloads/real-content.json) | 861, 862, 863 | 0.95, 0.96, 1.11 | 1.61, 1.41, 2.01 | 32 cores (load 20) |
+| [single-hidden](../yardstick/workloads/single-hidden.json) | 861, 862, 863, 901, 902, 903, 904, 905, 906, 907, 908, 909 | 1.06, 1.06, 1.08, 1.07, 1.08, 1.08, 1.06, 1.07, 1.07, 1.07, 1.07, 1.07 | 1.06, 1.06, 1.08, 1.07, 1.08, 1.08, 1.06, 1.07, 1.07, 1.07, 1.07, 1.07 | 32 cores (load 28) |
+| [single-public](../yardstick/workloads/single-public.json) | 861, 901, 902, 903 | 1.00, 1.00, 0.99, 0.99 | 1.00, 1.00, 0.99, 0.99 | 32 cores (load 25) |
+| [single-tiff](../yardstick/workloads/single-tiff.json) | 861, 862, 863 | 0.47, 0.47, 0.47 | 0.47, 0.47, 0.47 | 32 cores (load 18) |
+| [sprint](../yardstick/workloads/sprint.json) | 861, 862, 863, 901, 902, 903, 904, 905, 906 | 2.29, 2.40, 2.24, 2.87, 2.39, 2.17, 1.82, 1.92, 3.69 | 2.29, 2.40, 2.24, 2.87, 2.39, 2.17, 1.82, 1.92, 3.69 | 32 cores (load 10) |
+| [swarm](../yardstick/workloads/swarm.json) | 901 | 0.99† | 1.37† | 32 cores (load 48) |
+| [worst-links](../yardstick/workloads/worst-links.json) | 901, 902, 903 | 1.16, 1.17, 1.18 | 1.16, 1.17, 1.18 | 32 cores (load 25) |
+
+### Targets
+
+These are the targets that we set ourselves. **Bold figures miss them.** `duel-busy` has a nearer and a further one for p95.
+
+| workload | figure | target | each run | runs that met it |
+|---|---|---|---|---|
+| peak | time ÷ ideal, p50 | ≤ 1.3 | **1.67**, **1.55**, **1.56**, **1.41**, **1.49**, **1.48** | 0 of 6 |
+| peak | time ÷ ideal, p95 | ≤ 1.8 | **2.27**, **2.17**, **2.17**, **1.81**, **2.06**, **1.98** | 0 of 6 |
+| peak | relayed bytes for each verified byte | ≤ 5.3 | **5.69**, **5.90**, **5.83**, **5.78**, **5.82**, **5.78** | 0 of 6 |
+| peak | seconds to the first piece, p95 | ≤ 12 | 7.6, 6.5, 7.0, 6.6, 7.5, 6.4 | 6 of 6 |
+| peak | largest client, MiB | ≤ 128 | **151**, **133**, **142**, **151**, **140**, **146** | 0 of 6 |
+| peak | longest stall, seconds | ≤ 10 | **14**, **13**, **14**, **13**, **12**, **12** | 0 of 6 |
+| peak | relays' processor seconds for each verified GB | ≤ 160 | **276**, **260**, **293**, **290**, **311**, **298** | 0 of 6 |
+| peak-patient | time ÷ ideal, p50 | ≤ 1.1 | **1.27** | 0 of 1 |
+| peak-patient | time ÷ ideal, p95 | ≤ 1.4 | **1.82** | 0 of 1 |
+| peak-patient | time ÷ ideal, worst in the background | ≤ 6 | 4.21 | 1 of 1 |
+| swarm | time ÷ ideal, p95 | ≤ 1.3 | **1.37**† | 0 of 1 |
+| single-public | time ÷ ideal, p95 | ≤ 1.02 | 1.00, 1.00, 0.99, 0.99 | 4 of 4 |
+| single-hidden | time ÷ ideal, p95 | ≤ 1.1 | 1.06, 1.06, 1.08, 1.07, 1.08, 1.08, 1.06, 1.07, 1.07, 1.07, 1.07, 1.07 | 12 of 12 |
+| single-hidden | seconds to the first piece, p95 | ≤ 6 | 4.8, 5.1, 5.4, 5.2, 5.3, 5.1, 4.9, 4.9, 5.4, 5.1, 5.0, 5.1 | 12 of 12 |
+| worst-links | time ÷ ideal, p95 | ≤ 1.2 | 1.16, 1.17, 1.18 | 3 of 3 |
+| sprint | Mbit/s for each download, p50 | ≥ 550 | **185.2**, **176.8**, **189.2**, **147.4**, **176.9**, **195.2**, **233.0**, **220.1**, **114.8** | 0 of 9 |
+| duel-busy | time ÷ ideal, p50 | ≤ 1.4 | **1.85**, **1.63**, **2.03** | 0 of 3 |
+| duel-busy | time ÷ ideal, p95 | ≤ 2.15 | **2.16**, 1.87, **2.59** | 1 of 3 |
+| duel-busy | time ÷ ideal, p95 | ≤ 1.8 | **2.16**, **1.87**, **2.59** | 0 of 3 |
+| overload | time ÷ ideal, p50 | ≤ 1.5 | **1.98**, **1.80**, **1.96**, **1.69** | 0 of 4 |
+| overload | time ÷ ideal, p95 | ≤ 2.3 | **2.93**, **2.77**, **2.85**, **2.79** | 0 of 4 |
+| overload | relayed bytes for each verified byte | ≤ 7.2 | **8.97**, **8.91**, **8.89**, **8.37** | 0 of 4 |
+| crowd | delay added to a quiet circuit, p99, ms | ≤ 50 | 25, 24, 27, 25 | 4 of 4 |
+| crowd | total Mbit/s | ≥ 32 | 36.2, 35.9, 36.6, 36.1 | 4 of 4 |
+| crowd | Jain's fairness index | ≥ 0.9 | 1.00, 1.00, 1.00, 1.00 | 4 of 4 |
+| crowd | others' rate after a quarter turn lossy ÷ before | ≥ 1.1 | 1.19, 1.20, 1.17, 1.18 | 4 of 4 |
+| no-udp | seconds to the first piece, p95 | ≤ 20 | 8.5, 8.8, 8.7, 8.9, 8.4, 8.6, 8.6, 8.8, 8.6, 8.5 | 10 of 10 |
+
+On full relays, small downloads get too little priority: in a model, the slowest take [3.5 times their ideal
+time](ordinary-days.md#on-fresh-seeds).
+
+### Waits, relay traffic and memory
+
+Each cell gives the lowest and the highest figure among the runs. In `overload`, the wait for the first piece includes the
+time in a seeder's queue.
+
+| workload | seconds to the first piece, p95 | longest stall, seconds | share of relay capacity used | relayed bytes for each verified byte | largest relay, MiB | largest client, MiB |
+|---|---|---|---|---|---|---|
+| duel-busy | 6.1-6.3 | 10-12 | 0.80-0.87 | 5.40-5.86 | 48-50 | 112-118 |
+| no-udp | 8.4-8.9 | 4-6 | 0.34-0.36 | 5.99-6.48 | 51 | 86-88 |
+| overload | 388.1-400.0 | 29-338 | 0.87-0.90 | 8.37-8.97 | 49-50 | 80-83 |
+| peak | 6.4-7.6 | 12-14 | 0.83-0.89 | 5.69-5.90 | 56-61 | 133-151 |
+| peak-patient | 6.6 | 13 | 0.88 | 5.87 | 58 | 139 |
+| real-content | 5.7-6.0 | 11 | 0.80-0.87 | 3.30-3.46 | 48-49 | 154-163 |
+| single-hidden | 4.8-5.4 | 4-6 | 0.34-0.37 | 5.93-6.57 | 44 | 85-87 |
+| single-public | 4.0-4.3 | 3-4 | 0.23 | 3.85-3.87 | 44 | 84 |
+| single-tiff | 3.8-3.9 | 1-2 | 0.22 | 1.75-1.77 | 44 | 128 |
+| sprint | 1.9-2.1 | 1 | 0.14-0.28 | 3.56-3.63 | 44 | 96-110 |
+| swarm | 5.3 | 11 | 0.69 | 5.94 | 57 | 136 |
+| worst-links | 7.0-7.5 | 8 | 0.33-0.34 | 7.04-7.08 | 44 | 88-89 |
+
+### Beside Tor
+
+Tor 0.4.9 runs on the same emulated hosts and links, with the same arrivals and faults. It is given its best known
+settings: BBR on its links, raised queue targets, and many circuits for each download.
+[The yardstick's README](../yardstick/README.md#comparing-with-tor) has the commands, and lists the ways in which the
+comparison favours each side. [Earlier measurements](#beside-tor-and-tribler) cover
+Tor with its default settings, I2P and Tribler.
+
+| workload | system | seeds | time ÷ ideal, p50 | time ÷ ideal, p95 | Mbit/s for each download, p50 | machine |
+|---|---|---|---|---|---|---|
+| duel-busy | Lanternfish | 861, 862, 863 | 1.85, 1.63, 2.03 | 2.16, 1.87, 2.59 | 1.7, 2.1, 2.1 | 32 cores (load 20) |
+| duel-busy | Tor, BBR, tuned, 16 circuits | 861, 862, 863 | 2.31†, 1.19, 2.15 | 3.86†, 3.18, 3.79 | 1.4†, 2.4, 1.7 | 32 cores (load 41) |
+| overload | Lanternfish | 861, 862, 863, 901 | 1.98, 1.80, 1.96, 1.69 | 2.93, 2.77, 2.85, 2.79 | 0.04, 0.04, 0.04, 0.05 | 32 cores (load 27) |
+| overload | Tor, BBR, tuned, 2 circuits | 861, 863 | 2.07, 2.12 | 2.65, 2.67 | 0.04, 0.04 | 32 cores (load 27) |
+
+### A quiet circuit in a crowd
+
+This measures the third promise. Three relays of 50 Mbit/s carry 2,000 bulk circuits, and ten quiet circuits send one
+small message a second through the same relays. In the last phase of a Lanternfish run, a quarter of the bulk
+downloaders get 30% loss. The promised bound is 50 ms, provided that the relays' machines do not pause or run short of
+processor time ([what such pauses do](pauses.md)).
+
+    yardstick/judge.py crowd --seed N --command .venv/bin/lanternfish
+    yardstick/peer_tor.py crowd --circuits 2000 --seed N
+
+Tor's test has one quiet circuit, and retransmits lost messages where ours only counts them. In both, the added delay is
+the 99th percentile under load minus that of the idle network.
+
+|  | Lanternfish |
+|---|---|
+| delay added to a quiet circuit, p99, ms | 25, 24, 27, 25 |
+| total Mbit/s | 36.2, 35.9, 36.6, 36.1 |
+| Jain's fairness index | 1.00, 1.00, 1.00, 1.00 |
+| others' rate after a quarter turn lossy ÷ before | 1.19, 1.20, 1.17, 1.18 |
+| largest relay, MiB | 61, 63, 63, 63 |
+| machine | 32 cores (load 21) |
+
+### A home line that is shared, or that changes
+
+One download of 100 MB, on seeds 861 and 862, whose bottleneck is the reader's downlink or the seeder's uplink of
+10 Mbit/s. [`yardstick/lines.py`](../yardstick/lines.py) describes the scenes. A run is scored on what it has verified
+after at most 200 s. Bold figures miss the target.
+
+| on the line | target, time ÷ ideal | reader's line | seeder's line | the other traffic |
+|---|---|---|---|---|
+| a video of 5 Mbit/s, on 25 Mbit/s | 1.15 | 1.12, 1.12 | | keeps 5.0 Mbit/s |
+| bursts of TCP that average 2.5 Mbit/s | 1.25 | | 1.17, **1.30** | keeps 2.4-2.5 Mbit/s |
+| bulk CUBIC, against half of the line | 1.4 | 0.91, 0.93 | 1.08, 0.78 | gets 3.3-4.9 Mbit/s |
+| bulk BBR, against half of the line | 1.4 | 1.01, 0.91 | 0.79, 0.90 | gets 3.5-4.9 Mbit/s |
+| paths become 60 ms longer | 1.15 | 1.06, 1.05 | 1.06, 1.08 | |
+| the rate swings tenfold every 3 s | 1.5 | **3.62**, **3.41** | **1.55**, 1.42 | |
+| a call, behind a buffer of 20 ms | | 1.10, 1.07 | 1.15 (one run) | loses 0.6-1.8% |
+
+### Without UDP
+
+Seeds 901-905 of `no-udp`, beside the same seeds of `single-hidden`. The last column has the file cut to 8 MB, and runs
+`python -m lab.experiments.stream_variants cubic` as the judge's command.
+
+| | target | guards with BBR | guards with only CUBIC |
+|---|---|---|---|
+| Mbit/s, where UDP gives 13.4-13.6 | 80% of UDP's | 13.3-13.5 | **0.56-0.65** |
+| seconds to the first piece | 20 | 8.5-8.8 | 8.5-10.9 |
+| relayed bytes for each verified byte, where UDP costs 6.3-6.6 | 10% more | 6.3-6.5 | **11.1-12.1** |
+
+### Viewing
+
+Three trials of `python -m lab.benchmarks.viewing`, in Chromium on the playground's network. The target for traffic is
+1.5 times what is viewed, plus 1 MB and a modest read-ahead. The first page of the PDF should take at most 10 s.
+
+| | seconds | traffic both ways, MB |
+|---|---|---|
+| a photograph of 0.7 MB | 2.6-3.4 | 1.2-1.3 |
+| a photograph of 13.6 MB | 10.2-13.0 | 17.1-17.2 |
+| downloading that afterwards | 2.3-3.3 | 0.3-0.4 |
+| page one of a linearised PDF of 94 MB | 2.0-3.6 | 1.0 |
+| playing ten seconds of sound, which are 1.8 MB | 11.5-12.3 | 6.2-6.6, with the read-ahead |
+
+### Packing
+
+Each figure is the mean of the runs with packing, divided by that of runs with `LANTERNFISH_PACKING=off` on the same seeds.
+[`yardstick/corpus.py`](../yardstick/corpus.py) assembles the real files.
+
+| workload | pairs | figure | target | packed ÷ unpacked |
+|---|---|---|---|---|
+| real-content | 3 | relayed bytes; mean seconds | 0.72 | 0.64; 0.64 |
+| single-tiff | 3 | seconds | 0.5 | 0.47 |
+| peak, of random bytes | 2 | mean seconds; the seeders' processor time | 1.02 | 1.00; 1.02 |
+| sprint, of random bytes | 9 | seconds; the seeder's processor time | 1.02 | **1.06**; **1.09** |
+
+The times of single pairs of `sprint` range from 0.80 to 1.52, so this machine cannot resolve 2%.
+
+`python -m lab.benchmarks.packing FOLDER` gave these gains for files from Debian's packages, on which no filter was chosen.
+Packing a piece of them takes 2-8 ms, and unpacking at most 4.
+
+| JSON | SQLite | text | DICOM | TrueType | a grid of floats | SoundFont | NetCDF-4 | bzip2 |
+|---|---|---|---|---|---|---|---|---|
+| 8.35 | 5.33 | 3.07 | 2.40 | 1.85 | 1.55 | 1.24 | 1.07 | 1.04 |
+
+### What a relay and a seeder cost
+
+Three runs of [`lab.benchmarks.relay_cost`](../lab/benchmarks/relay_cost/__main__.py), with one relay on one
+core of an AMD EPYC virtual machine.
+
+| load | microseconds a cell | the same, uncompiled | Mbit/s | target, Mbit/s |
+|---|---|---|---|---|
+| saturated, 4 neighbours | 6.7-6.9 | 14-16 | **1,460-1,495** | 2,000 |
+| saturated, 200 neighbours | 11-13 | 24-25 | **785-930** | 1,000 |
+| a home relay, 120 neighbours | 44-50 | 64-75 | 20 | |
+
+With four downloads at about 165 Mbit/s in all, a relay spends **15-16 processor seconds on a GB**, and Tor's middle relay
+23-25 (`yardstick/peer_tor.py cpu`). The target is half of Tor's.
+
+One public seeder delivers **190-250 Mbit/s** to six readers, in three runs of the judge on
+[`fan-out.json`](../lab/benchmarks/fan-out.json). The target is 800.
+
+### A large archive
+
+Each row has three runs, unless it says otherwise. The commands are modules of [lab/benchmarks](../lab/benchmarks/README.md). After a restart, four
+cold readers start at once, and follow the catalogue unless the links are bare.
+
+| step | command | target | measured |
+|---|---|---|---|
+| publish 5,000 small collections | `large_archive 5000` | 40 s | **47-53 s**, and 64 s in three runs on a busier machine |
+| correct one title among them | `large_archive 5000 --correct` | 2 s | **12.5-13.4 s** |
+| publish 10,000 | `large_archive 10000` | | 107-108 s |
+| get one of 10,000 after a restart; the archive's traffic until then | the same | 15 s; 10 MB | 8.4-9.7 s; 2.3-2.7 MB |
+| mirror 500 collections | `large_archive 500 --mirror` | 20 s; 12 MB | **29-34 s**; 7.8-8.7 MB |
+| get one of 500 after a restart, with its mirror just killed | the same | 15 s | 5.9-14.9 s |
+| get one of 3,000 bare links after a restart (one run, on [a later build and a busy machine](bugs/three_thousand_links_never_start.md)) | `large_archive 3000 --bare` | 60 s | 30 s, after 805 s for the first sharing |
+| get one of 500 bare links after a restart (one run) | `large_archive 500 --bare` | | 16 s, after 133 s for the first sharing |
+| share four files of 500 MB, [on a busy machine](large-holdings.md#measurements) | `holdings hashing --scale 0.25` | 4 GB/s | **2.1-3.5 s** |
+| refuse a million files (one run) | `large_collection 1000000 1` | at once | 5 s, and 251 MiB |
+| share 100,000 unchanged files again (five runs) | `large_collection 100000 1000` | 2 s | **4.9-6.5 s**, after 27-39 s the first time |
+| Python's `open` among them, after the first | the same | 0.1 s | 0.01-0.08 s, and 0.7-1.2 s until a byte is read |
+| fetch a header of 626 bytes, inserted into 201 MB (simulated) | `editions --header --gigabytes 0.201 --files 1` | 1% | 0.6%, both ways |

@@ -52,7 +52,7 @@ def render(results: Results, root: Path = ROOT) -> dict[Path, str]:
     if results.earlier:
         texts[folder / results.commit / "earlier.md"] = (
             f"# Commit {results.commit} beside an earlier one\n\n"
-            "`python -m lab results` generated this file. The commits ran in turn on one machine.\n"
+            "`python -m lab results` generated this file. Runs with the same seed shared one machine.\n"
             "A dagger marks a run on an overloaded machine.\n\n"
             f"{tables.against_earlier(results)}\n"
         )
@@ -72,6 +72,6 @@ def write(commit: str, root: Path = ROOT) -> list[Path]:
         path = root / "docs/images" / name
         path.unlink(missing_ok=True)
         if rows:
-            draw_ratios(rows, f"Commit {results.commit}", path)
+            draw_ratios(rows, "Each dot is one run", path)
             written.append(path)
     return written

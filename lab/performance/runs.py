@@ -11,6 +11,7 @@ from typing import Any
 
 REQUIRED_KEYS = "commit", "machine", "load"
 MAX_LATENESS = 0.02  # Above this share of late packets, the emulator itself fell behind.
+MAX_WITHHELD = 0.05  # Of the processor time, by a virtual machine's host.
 
 
 @dataclass(frozen=True)
@@ -43,6 +44,8 @@ class Run:
         """Whether the machine was too busy for the timings to be trusted."""
         cores = re.match(r"(\d+) cores", self.fields["machine"])
         if cores and (self.fields["load"] or 0) > int(cores[1]):
+            return True
+        if self.fields.get("withheld", 0) > MAX_WITHHELD:
             return True
         return "machines" not in self.fields and (self.fields.get("lateness") or 0) > MAX_LATENESS
 

@@ -11,6 +11,7 @@ from lab.performance.runs import Results, Run, group, values
 FIELDS = {
     "ratio_p50": ("time ÷ ideal, p50", 2),
     "ratio_p95": ("time ÷ ideal, p95", 2),
+    "ratio_p100": ("time ÷ ideal, worst", 2),
     "seconds_p50": ("seconds, p50", 0),
     "seconds_p95": ("seconds, p95", 0),
     "goodput_mbit_p50": ("Mbit/s for each download, p50", 1),
@@ -40,16 +41,17 @@ FIELDS = {
     "lateness": ("share of datagrams sent over 20 ms late", 3),
     "violation_count": ("violations", 0),
 }
-COSTS = """first_verified_s_p95 longest_stall_s relays_busy relay_bytes_per_verified_byte relay_peak_mib
-    client_peak_mib"""
+COSTS = (
+    "first_verified_s_p95 relays_busy relay_bytes_per_verified_byte all_relays_cpu_s_per_gb client_peak_mib"
+)
 CROWD = "added_p99_ms goodput_mbit fairness bystanders_keep relay_peak_mib"
 MANY_MACHINES = """machines relays users_online most_downloads_at_once downloads_judged downloads_checked
-    verified_gb ratio_p50 ratio_p95 seconds_p50 seconds_p95 first_verified_s_p95 resumed resumed_with_less
-    relays_busy machines_busy relay_bytes_per_verified_byte public_share relay_peak_mib client_peak_mib
-    lateness violation_count"""
+    verified_gb ratio_p50 ratio_p95 ratio_p100 seconds_p50 seconds_p95 first_verified_s_p95 resumed
+    resumed_with_less relays_busy machines_busy relay_bytes_per_verified_byte public_share relay_peak_mib
+    client_peak_mib lateness violation_count"""
 NOT_MEASURED = "This has not been measured on this commit."
 
-# The measured rows of the README: workload, field, and label.
+# The rows of the README: workload, field, and label. A row appears only if both systems were measured.
 README_ROWS = [
     ("duel-roomy", "ratio_p95", "Slowest downloads when relays have spare capacity (time ÷ ideal)"),
     ("duel-busy", "ratio_p95", "Slowest downloads when relays are full (time ÷ ideal)"),
@@ -59,10 +61,10 @@ README_ROWS = [
     ("single-hidden", "goodput_mbit_p50", "One download alone, from a hidden seeder (Mbit/s)"),
 ]  # fmt: skip
 README_FEATURES = [
-    ["Built for", "sharing archives", "any TCP application", "any application", "BitTorrent"],
-    ["Lost packets are repaired by", "the two ends", "each hop", "each hop and the ends", "the two ends"],
-    ["Verified, resumable downloads", "yes", "left to the application", "yes, with I2PSnark", "yes"],
-    ["Public network in long use", "no", "yes", "yes", "yes"],
+    ["Built for", "sharing archives", "any TCP application"],
+    ["Lost packets are repaired by", "the two ends", "each hop"],
+    ["Verified, resumable downloads", "yes", "left to the application"],
+    ["Public network in long use", "no", "yes"],
 ]
 
 
@@ -80,7 +82,7 @@ def labels(fields: Iterable[str]) -> list[str]:
 def number(value: float, field: str) -> str:
     if math.isinf(value):
         return "unfinished"
-    return f"{value:.1g}" if 0 < value < 0.05 else f"{value:,.{FIELDS[field][1]}f}"
+    return f"{value:.1g}" if 0 < value < 0.095 else f"{value:,.{FIELDS[field][1]}f}"
 
 
 def span(figures: Sequence[float], field: str) -> str:
@@ -115,6 +117,10 @@ def seeds(runs: Iterable[Run]) -> str:
     return ", ".join(str(run.fields["seed"]) for run in runs)
 
 
+def commits(runs: Iterable[Run]) -> str:
+    return ", ".join(dict.fromkeys(run.fields["commit"][:7] for run in runs))
+
+
 def downloads(results: Results) -> dict[str, list[Run]]:
     return group(run for run in results.ours if run.workload != "crowd")
 
@@ -123,14 +129,14 @@ def summary(results: Results) -> str:
     runs = results.ours + results.many_machines
     folder = f"lab/results/{results.commit}"
     text = f"Every Lanternfish figure on this page is from commit **{results.commit}**. "
-    if before := [run.fields["commit"] for run in runs if "stands_for" in run.fields]:
-        text = f"The latest figures are from commit **{results.commit}**, and {len(before)} runs "
-        text += f"were made shortly before it, on {', '.join(sorted(set(before)))}.\n"
+    if before := [run for run in runs if "stands_for" in run.fields]:
+        text = f"This page describes the release as built from commit **{results.commit}**. "
+        text += f"Of its runs, {len(before)} are of earlier builds, which the tables name.\n"
     text += f"The raw results of the {len(runs)} runs are in [{folder}](../{folder})."
     if transcribed := sum(bool(run.fields.get("transcribed")) for run in runs):
-        text += f"\nOf these, {transcribed} were transcribed from an earlier table, so some cells are empty."
+        text += f"\nOf these, {transcribed} were transcribed from a summary, and have only some fields."
     if results.earlier:
-        text += f"\n[A separate table](../{folder}/earlier.md) compares this commit with an earlier one."
+        text += f"\n[A separate table](../{folder}/earlier.md) compares them with an earlier release."
     failed = [run for run in runs + results.tor if run.fields.get("violations")]
     if not failed:
         return text + "\n\nNo run recorded a violation of a promise, or a download that missed its deadline."
@@ -142,17 +148,13 @@ def summary(results: Results) -> str:
 
 
 def times(results: Results) -> str:
-    fields = "ratio_p50", "ratio_p95"
+    fields = "ratio_p50", "ratio_p95", "ratio_p100"
     rows = [
-        [
-            f"[{name}](../yardstick/workloads/{name}.json)",
-            seeds(runs),
-            *(each_run(runs, field) for field in fields),
-            where(runs),
-        ]
-        for name, runs in downloads(results).items()
+        [f"`{name}`", commit, seeds(runs), *(each_run(runs, field) for field in fields), where(runs)]
+        for name, all_runs in downloads(results).items()
+        for commit, runs in group(all_runs, lambda run: commits([run])).items()
     ]
-    return table(["workload", "seeds", *labels(fields), "machine"], rows)
+    return table(["workload", "commit", "seeds", *labels(fields), "machine"], rows)
 
 
 def against_targets(results: Results, targets: list[dict[str, Any]]) -> str:
@@ -197,6 +199,7 @@ def beside_tor(results: Results) -> str:
 def crowd(results: Results) -> str:
     systems = group(group(results.ours + results.tor).get("crowd", []), lambda run: run.system)
     rows = [[*labels([f]), *(each_run(runs, f) for runs in systems.values())] for f in CROWD.split()]
+    rows.append(["commit", *map(commits, systems.values())])
     rows.append(["machine", *map(where, systems.values())])
     return table(["", *systems], [row for row in rows if any(row[1:])])
 
@@ -204,6 +207,7 @@ def crowd(results: Results) -> str:
 def many_machines(results: Results) -> str:
     runs = results.many_machines
     rows = [[*labels([field]), *(each_run([run], field) for run in runs)] for field in MANY_MACHINES.split()]
+    rows.append(["commit", *(commits([run]) for run in runs)])
     rows.append(["hardware", *(where([run]) for run in runs)])
     header = ["", *(f"{run.workload}, seed {run.fields['seed']}" for run in runs)]
     return table(header, [row for row in rows if any(row[1:])])
@@ -213,15 +217,16 @@ def against_earlier(results: Results) -> str:
     fields = (
         "ratio_p50",
         "ratio_p95",
+        "ratio_p100",
+        "relays_busy",
         "first_verified_s_p95",
-        "longest_stall_s",
         "relay_bytes_per_verified_byte",
     )
     ours = group(results.ours + results.many_machines)
     rows = [
         [name, commit, seeds(runs), *(each_run(runs, field) for field in fields), where(runs)]
         for name, earlier in group(results.earlier).items()
-        for commit, runs in group(earlier + ours.get(name, []), lambda run: run.fields["commit"][:7]).items()
+        for commit, runs in group(earlier + ours.get(name, []), lambda run: commits([run])).items()
     ]
     return table(["workload", "commit", "seeds", *labels(fields), "machine"], rows)
 
@@ -243,7 +248,7 @@ def readme_scale(results: Results) -> str:
 
 
 def readme_comparison(results: Results, other_systems: dict[str, dict[str, list[float]]]) -> str:
-    """Lanternfish beside Tor, I2P and Tribler. Where Tor ran with several settings, its best are shown."""
+    """Lanternfish beside Tor. Where Tor ran with several settings, its best are shown."""
     rows = list(README_FEATURES)
     for workload, field, label in README_ROWS:
         best = max if field.startswith("goodput") else min
@@ -255,15 +260,12 @@ def readme_comparison(results: Results, other_systems: dict[str, dict[str, list[
         columns = [
             (values(ours, field), "†" * any(run.overloaded for run in ours)),
             (tor, "") if tor else (recorded.get("tor", []), "\\*"),
-            (recorded.get("i2p", []), "\\*"),
-            (recorded.get("tribler", []), "\\*"),
         ]
-        medians = [median(figures) for figures, _ in columns if figures]
-        row = [label]
-        for figures, mark in columns:
-            text = span(figures, field)
-            if figures and columns[0][0] and median(figures) == best(medians):
-                text = f"**{text}**"
-            row.append(f"{text} {mark}".strip() if figures else "-")
-        rows.append(row)
-    return table(["", "Lanternfish", "Tor", "I2P", "Tribler"], rows)
+        if all(figures for figures, _ in columns):
+            winner = best(median(figures) for figures, _ in columns)
+            row = [label]
+            for figures, mark in columns:
+                text = span(figures, field)
+                row.append(f"{f'**{text}**' if median(figures) == winner else text} {mark}".strip())
+            rows.append(row)
+    return table(["", "Lanternfish", "Tor"], rows)

@@ -50,12 +50,17 @@ def test_the_documents_agree_with_the_raw_results():
 
 def test_misses_overload_and_unfinished_downloads_are_all_shown(publish):
     _, page = publish(
-        OURS | {"ratio_p95": 2.0},
+        OURS | {"ratio_p95": 1.8},
         OURS | {"seed": 2, "ratio_p95": 3.0, "load": 9},
         OURS | {"seed": 3, "ratio_p95": None, "violations": ["3 of 40 downloads were not saved"]},
     )
-    assert "| 2.00, **3.00**†, **unfinished** | 1 of 3 |" in page
+    assert "| 1.80, **3.00**†, **unfinished** | 1 of 3 |" in page
     assert "`duel-busy`, seed 3, Lanternfish: 3 of 40 downloads were not saved" in page
+
+
+def test_a_run_from_which_the_host_withheld_processor_time_is_marked(publish):
+    _, page = publish(OURS | {"ratio_p95": 1.7, "withheld": 0.01}, OURS | {"ratio_p95": 1.8, "withheld": 0.2})
+    assert "| 1.70, 1.80† |" in page
 
 
 def test_the_readme_shows_tor_at_its_best_even_where_it_wins(publish, tmp_path):
