@@ -115,3 +115,5 @@ More connections at the same claim change nothing, since the others' total stays
 Plain bursts now do worse than the bar at every cost. Light bursts tie with it from 100 cells on. The attack on a reader, who has at most 24 connections, was not repeated. The same person wrote the change and ran these attacks.
 
 The limit has a cost. A hidden seeder with more than 256 connections' worth of readers begins to replace them in turn. Its three lanes would give each under ten chunks a second by then.
+We simulated 110 readers of 700 kB who arrive in 10 s at one seeder of 20 Mbit/s, and killed the two busiest relays at 25 s (seed 7424). The seeder was full under either limit, and every download was saved.
+With 256 they took 1.14 / 1.23 times the ideal, and with 512, 1.18 / 1.30. Relays sent 12.5 bytes for each verified one, against 11.6.
