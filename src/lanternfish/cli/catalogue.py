@@ -99,14 +99,10 @@ def list_(common: CommonOptions) -> None:
 
 @catalogue.command()
 @click.argument("which", required=False)
-# `--news` shortens the listing to what has changed. That is a convenience, and was not measured. It is off
-# because it hides the other collections. Turn it on after a new edition. The journal has no entry on this
-# flag; journal/first-start.md says what counts as new.
 @click.option(
     "--news", is_flag=True, help="Only what is new or changed since the last edition that you browsed."
 )
-# `--cite` is off because only a link to exact bytes needs no catalogue, and proves what it leads to. Turn it
-# on for links that are to be printed or bookmarked (journal/lasting-links.md).
+# Exact links are the default, since only they need no catalogue and prove what they lead to.
 @click.option("--cite", is_flag=True, help="Show lasting links, which follow each collection's corrections.")
 @common
 def browse(common: CommonOptions, which: str | None, news: bool, cite: bool) -> None:

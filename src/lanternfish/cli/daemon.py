@@ -58,10 +58,7 @@ downloads_option = configurable_option(
 
 
 @click.command()
-# `--page` prints the page's address at the start. That is a convenience, and was not measured. It is off
-# because it opens a local port that other accounts can reach, and `lanternfish open` starts the page when it
-# is wanted. Turn it on if the page should be served from the start. The journal has no entry on this flag;
-# journal/web-page.md describes the page.
+# The page opens a local port that other accounts can reach, so it is served only when it is asked for.
 @configurable_option("--page/--no-page", help="Serve the web page from the start, and print its address.")
 @page_port_option
 @downloads_option
@@ -170,9 +167,7 @@ def page(common: CommonOptions) -> None:
 
 
 @click.command("list")
-# `--links` shows links for copying. That is a convenience, and was not measured. It is off because links are
-# long, and whoever sees one can read the collection. Turn it on to pass a link on. The journal has no entry
-# on this flag; journal/daemon.md describes the daemon.
+# Whoever sees a link can read its collection, so links are shown only when they are asked for.
 @click.option("--links", is_flag=True, help="Show each collection's link too.")
 @common
 def list_(common: CommonOptions, links: bool) -> None:
@@ -292,9 +287,6 @@ def prioritise(common: CommonOptions, which: str, place: str | None, background:
 
 @click.command()
 @which
-# `--discard` frees the space that an unfinished download takes, which is not a measured gain. It is off
-# because the verified pieces are then lost. Turn it on if the download will not be resumed. The journal has
-# no entry on this flag; journal/deleting.md gives the rules for deleting.
 @click.option("--discard", is_flag=True, help="Also delete the data of a download that is not finished.")
 @common
 def remove(common: CommonOptions, which: str, discard: bool) -> None:

@@ -54,13 +54,7 @@ def _parse_target(argument: str) -> object:
     "link", metavar="[LINK_OR_INVITATION]", type=ParsedParamType("link", _parse_target), required=False
 )
 @click.option("--browser/--no-browser", default=True, help="Start a browser, or only print the address.")
-# `--handle-links` opens clicked links in the page. That is a convenience, and was not measured. It is off
-# because it changes the desktop's settings. Turn it on if links arrive in a browser or by e-mail
-# (journal/bugs/clicked_link_stays_in_browser_history.md).
 @click.option("--handle-links/--no-handle-links", default=None, help="From now on, open clicked links.")
-# `--at-login` resumes downloads and shares after a restart. The gain was not measured. It is off because the
-# machine then contacts the network at every login, without being asked. Turn it on for a machine that should
-# keep seeding (journal/bugs/second_home_cancels_start_at_login.md).
 @click.option("--at-login/--no-at-login", default=None, help="From now on, start the daemon at login.")
 @common
 def open_(

@@ -27,13 +27,9 @@ if TYPE_CHECKING:
 
 @click.command()
 @click.argument("source", metavar="INVITATION")
-# `--yes` lets a script join unattended, which is not a measured gain. It is off because a false invitation
-# exposes everything, so a person should compare the fingerprint (journal/first-start.md). Turn it on for an
-# invitation that has been checked in another way.
+# A false invitation exposes everything, so a person should compare the fingerprint (journal/first-start.md).
 @click.option("--yes", is_flag=True, help="Join without being asked.")
-# `--leave-network` lets a home change networks, which is not a measured gain. It is off because a stranger's
-# invitation could otherwise have every share announced to that stranger's relays (journal/first-start.md).
-# Turn it on only to move deliberately.
+# Without this guard, a stranger's invitation could have every share announced to that stranger's relays.
 @click.option(
     "--leave-network", is_flag=True, help="Move this home, with all that it shares, to that network."
 )

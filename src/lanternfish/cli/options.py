@@ -162,9 +162,6 @@ def common(function: CommandFunction) -> CommandFunction:
     @configurable_option(
         "--network", type=click.Path(path_type=Path), help="The network file. A home remembers its first."
     )
-    # `--json` gives output whose format is promised, which is not a measured gain. It is off because people
-    # read the default output. Turn it on in scripts. The journal has no entry on this flag;
-    # journal/one-client.md describes the client that reports the events.
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
@@ -239,9 +236,7 @@ moved = click.option(
 def rules(function: CommandFunction) -> CommandFunction:
     """Adds the options that choose a collection's files, as `rules`, `confirm`, `add` and `all_new_files`."""
 
-    # `--hidden` gives out a folder's hidden and system files too, which is not a measured gain. It is off
-    # because files such as `.env` and `.git/config` reveal their owner (journal/library.md). Turn it on if
-    # they belong to the collection, as in some bags.
+    # Files such as `.env` and `.git/config` reveal their owner (journal/library.md).
     @click.option("--hidden/--no-hidden", default=None, help="Include hidden and system files. Remembered.")
     @click.option(
         "--exclude",
@@ -253,10 +248,7 @@ def rules(function: CommandFunction) -> CommandFunction:
         ),
     )
     @click.option("--lift-exclusions", is_flag=True, help="End the named folders' earlier exclusions.")
-    # `--skip-bad-names` shares the rest of a folder that has symbolic links or unsafe names, which is not a
-    # measured gain. It is off so that an archive never lacks a file without its owner knowing. Turn it on
-    # after reading the refused names. The journal has no entry on this flag; journal/library.md covers what
-    # else is left out.
+    # By default such names are refused, so that an archive never lacks a file without its owner knowing.
     @click.option(
         "--skip-bad-names/--no-skip-bad-names",
         default=None,
@@ -271,10 +263,8 @@ def rules(function: CommandFunction) -> CommandFunction:
         multiple=True,
         help="Give out this new or edited file, or accept that it has gone, without asking. Repeatable.",
     )
-    # `--all-new-files` saves the one confirmation that new files need in a home with exclusions. The time
-    # saved was not measured. It is off because a private file that was copied from another collection, edited
-    # and renamed would go out unasked (journal/excluded-files.md). Turn it on only for scripts, on folders
-    # that hold nothing private.
+    # With this, a private file that was copied, edited and renamed goes out unasked (journal/excluded-
+    # files.md).
     @click.option(
         "--all-new-files",
         is_flag=True,

@@ -72,9 +72,6 @@ CHANGE_DESCRIPTIONS = {
 @click.option(
     "--every", type=DURATION_PARAM_TYPE, help="Check each path this often, such as 30d, until stopped."
 )
-# `--unschedule` spares the disk the scheduled checks, by an amount that was not measured. It is off because
-# rot then goes unnoticed. Turn it on for a path that is no longer kept. The journal has no entry on this
-# flag; journal/archives.md describes the checks.
 @click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
 @click.option(
     "--patience",
@@ -82,8 +79,6 @@ CHANGE_DESCRIPTIONS = {
     default="10m",
     help="Give up a repair that is stuck for this long.",
 )
-# `--accept` ends the reports of a deliberate edit, which is not a measured gain. It is off because it would
-# also accept an unwanted change (journal/deleting.md). Turn it on after checking the reported edits.
 @click.option("--accept", is_flag=True, help="Record your own edits as correct. Repairs nothing.")
 @click.option(
     "--log", type=WatchedPath(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."

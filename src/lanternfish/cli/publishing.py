@@ -52,9 +52,6 @@ if TYPE_CHECKING:
 @click.option(
     "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
 )
-# `--keep` saves naming every earlier collection again. That is a convenience, and was not measured. It is off
-# so that an edition lists only what the command names. Turn it on to add collections to an existing edition
-# (journal/bugs/keep_drops_every_collection.md).
 @click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
 @click.option(
     "--without",
@@ -105,12 +102,8 @@ if TYPE_CHECKING:
     metavar="PATH NAME",
     help="The name in a collection's lasting link, which a renaming does not change. Remembered.",
 )
-# `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
-# nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
-# journal/asking-first.md says how a preview is made.
 @click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
-# `--yes` lets a script withdraw collections. It is off because a forgotten `--keep`
-# would withdraw a whole archive (journal/unchanged-paths.md).
+# Without the question, a forgotten `--keep` would withdraw a whole archive (journal/unchanged-paths.md).
 @click.option("--yes", is_flag=True, help="Do not ask before withdrawing collections that are not named.")
 @moved
 @rules

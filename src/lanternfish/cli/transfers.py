@@ -85,9 +85,6 @@ if TYPE_CHECKING:
 # `--background` leaves full relays to the people who are waiting. It is off because whoever types a command
 # usually is one. Turn it on in scripts and for the night.
 @click.option("--background", is_flag=True, help="Nobody is waiting: give way while the network is full.")
-# `--detach` frees the terminal at once. That is a convenience, and was not measured. It is off because exit
-# status 0 otherwise means that the files are saved. Turn it on to queue downloads in a running daemon. The
-# journal has no entry on this flag; journal/daemon.md describes the daemon.
 @click.option("--detach", is_flag=True, help="Leave it to the daemon, and return at once.")
 @common
 @limits

@@ -73,13 +73,8 @@ class SearchCatalogues(Request, tag="search", frozen=True):
     catalogue: str | None = None
     link: str | None = None
     filters: dict[str, str] = msgspec.field(default_factory=dict)
-    # `only_news` finds only what has changed. That is a convenience, and was not measured. It is off because
-    # it hides the other collections. Turn it on after a new edition. The journal has no entry on this flag;
-    # journal/first-start.md says what counts as new.
     only_news: bool = False
-    # `scarce_first` puts the collections with the fewest seeders first. That is a convenience, and was not
-    # measured. It is off because readers want the best matches first. Turn it on to choose what to seed. The
-    # journal has no entry on this flag; journal/library.md says when seeders are counted.
+    # Whether the collections with the fewest seeders come first, in place of the best matches.
     scarce_first: bool = False
     newest_first: bool = False  # The order of a feed, by the day on which each collection was added to.
     offset: NonNegativeCount = 0

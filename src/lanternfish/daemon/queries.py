@@ -13,9 +13,7 @@ class ListTransfers(Request, tag="list", frozen=True):
 
     search: str = ""
     kind: Literal["get", "share", "publish", "mirror"] | None = None
-    # `at_risk` lists only what is damaged or scarce. That is a convenience, and was not measured. It is off
-    # because it hides the rest. Turn it on to see what needs attention. The journal has no entry on this
-    # flag; journal/library.md says when seeders are counted.
+    # Whether to list only what is damaged or scarce.
     at_risk: bool = False
     limit: NonNegativeCount | None = None
 

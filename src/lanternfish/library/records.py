@@ -423,9 +423,6 @@ class Settings(StoredRecord, frozen=True):
     # if docs/threat-model.md says that you can afford to seed.
     seed: bool = False  # Whether downloads started from the web page are seeded.
     public: bool = False  # Whether they are seeded publicly.
-    # `at_login` resumes downloads and shares after a restart. The gain was not measured. It is off because
-    # the machine then contacts the network at every login, without being asked. Turn it on for a machine that
-    # should keep seeding (journal/bugs/second_home_cancels_start_at_login.md).
     at_login: bool = False
     language: str | None = None  # That of the page, which otherwise follows the browser.
     # The digest of the joined network, and the federation's name from the first invitation to it.

@@ -134,9 +134,7 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
 
     path: str
     public: bool = False
-    # `exclude_as_is` accepts patterns that match no file, which is not a measured gain. It is off because a
-    # mistyped pattern would then give out a private file. Turn it on only for patterns that have been checked
-    # already. The journal has no entry on this flag; journal/asking-first.md says why requests are checked.
+    # Patterns that match no file are otherwise refused, since a mistyped one would give out a private file.
     exclude_as_is: bool = False  # True if the caller has already resolved and checked the exclusion patterns.
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
@@ -318,8 +316,8 @@ class ScheduleFixityChecks(FixityCheckOptions, tag="verify", frozen=True):
     id: str | None = None
     paths: list[str] = []
     every: Seconds | None = None
-    # Keeps the options of each path that already has a schedule. It is off because the command states all of
-    # them, and is for a caller that offers only the interval, as the page does.
+    # Whether a path that already has a schedule keeps its options, for a caller that offers only the
+    # interval.
     keep_options: bool = False
     moved: Moves = ()
 

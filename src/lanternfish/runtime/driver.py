@@ -79,9 +79,8 @@ class EventLoopDriver:
         if udp.allows_streams:
             self.host.streams.start_dialler = self._start_dialler
             self.host.streams.count_arrivals = lambda: udp.received
-        # LANTERNFISH_TRACE records the decisions of the controller that journal/multipath.md describes. It
-        # gains no speed, and its cost was not measured. It is off because the file grows without limit. Turn
-        # it on to find out why a download is slow.
+        # This records the decisions of the controller that journal/multipath.md describes, to show why a
+        # download is slow. The file grows without limit.
         if trace_path := os.environ.get("LANTERNFISH_TRACE"):
             self.host.trace = partial(self._trace, trace_path)
 
