@@ -32,6 +32,7 @@ def test_a_new_edition_scans_only_the_collections_that_have_changed(owner, scann
     notice = owner.agree("publish", keep=True, descriptions={paths[0]: {"title": "Tides"}})["notice"]
     assert scanned == ["a", "b", "c", "b"]
     assert "Left out of c" in notice and "b has changed" in notice
+    assert notice.index("b has changed") < notice.index("Left out of a")
     assert owner.call("search", words="tides")["matches"] == 1
     assert "has changed" not in owner.do("publish", keep=True)["notice"] and len(scanned) == 4
 

@@ -131,7 +131,9 @@ class SeedingTask(TransferTask):
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
             self.client.seeds.retry_link(root, link, host.now)
-        self._warnings = _joined([warning, *(reading.remarks for reading in readings.values())])
+        # What has changed comes before the omissions that every edition repeats.
+        ordered = sorted(readings.values(), key=lambda one: one.remarks == one.lasting_remarks)
+        self._warnings = _joined([warning, *(reading.remarks for reading in ordered)])
         self._damage = {one.root: one.damage for one in readings.values() if one.damage.notice}
 
     async def _follow_repairs(self, root: str, damage: KnownDamage) -> None:
