@@ -141,7 +141,7 @@ class Lanternfish:
     ) -> None:
         """`home` and `network` default to the same paths as for the `lanternfish` command.
 
-        `invitation` is an invitation link or file, which is accepted unless the home already belongs to
+        `invitation` is an invitation's text or file, which is accepted unless the home already belongs to
         another network. With `patience`, a call raises TimeoutError after that many seconds without progress.
         By default, calls wait indefinitely.
         """

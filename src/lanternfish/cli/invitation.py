@@ -41,7 +41,7 @@ if TYPE_CHECKING:
 def join(
     common: CommonOptions, source: str, yes: bool, leave_network: bool, patience: float, limits: "Limits"
 ) -> None:
-    """Accept an invitation, which is a link or a file: join its network, and follow its catalogues."""
+    """Accept an invitation, which is a text or a file: join its network, and follow its catalogues."""
     from lanternfish.archive.invitation import Invitation
     from lanternfish.library import joining
     from lanternfish.library.library import Library

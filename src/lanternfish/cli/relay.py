@@ -176,7 +176,7 @@ def relay(
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone.
 
-    An INVITATION, which is a link or a file, names the network to serve. The home remembers it.
+    An INVITATION, which is a text or a file, names the network to serve. The home remembers it.
     """
     from lanternfish.node.relay import RelayNode
     from lanternfish.operator.identity import KEY_FILE, load_relay_identity

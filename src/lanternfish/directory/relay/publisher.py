@@ -77,7 +77,7 @@ NO_ANSWER_MESSAGE = (
     " (`lanternfish doctor` tests both)"
 )
 CHECKING_OUTBOUND_MESSAGE = (
-    "the directories cannot reach this relay, and are checking it over its own links instead"
+    "the directories cannot reach this relay, and are checking it over the connections that it opens"
 )
 OUTBOUND_ONLY_MESSAGE = (
     "This relay cannot be reached from the internet, so it carries downloads only over links that it opens"
