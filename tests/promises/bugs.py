@@ -165,9 +165,11 @@ def signs_twice() -> Patch:
 
 
 def believes_any_edition() -> Patch:
+    """Only followers have this bug. A publisher that forgot its last edition could sign its version twice."""
+
     def store(real, table, draft, pointer, *rest, **options):
-        link = str(CatalogueUri(pointer.key))
-        if (followed := draft.catalogues.get(link)) and (followed.version or 0) > pointer.version:
+        followed = draft.catalogues.get(link := str(CatalogueUri(pointer.key)))
+        if not draft.published_edition and followed and (followed.version or 0) > pointer.version:
             del draft.catalogues[link]
         real(table, draft, pointer, *rest, **options)
 
