@@ -65,7 +65,7 @@ def demonstrate() -> bool:
 @contextlib.contextmanager
 def network(folder: Path) -> Iterator[Rack]:
     say("Starting 3 directories, 12 relays and a hidden seeder, each a process.")
-    say("Every link has a round trip of 80-300 ms, and loses 1-5% of its packets each way.")
+    say("Every hop has a round trip of 80-300 ms, and loses 1-5% of its packets each way.")
     # Every address in 127.0.0.0/8 is local, so a random one avoids conflicts with other programs' ports.
     host = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
     layout = Layout(Cast(WORKLOAD, WORKLOAD.seed), machines=1)

@@ -46,7 +46,7 @@ def play(folder: Path, browser: bool) -> None:
             f"{command} share SOME_FOLDER",
         ]
         click.echo("".join(f"\n  {line}" for line in lines) + "\n")
-        say("A relay of your own needs the network file:")
+        say("To use the network without its invitation:")
         click.echo(f"\n  export LANTERNFISH_NETWORK={shlex.quote(str(folder / 'network.toml'))}\n")
         rack.run(until=lambda: False)
 
