@@ -47,7 +47,7 @@ def paths_under_bans(r):
                 knowing = [
                     e["status"]["pid"]
                     for e in seen
-                    if e["status"]["relay_list"].get("serial", 0) >= without[0]
+                    if e["status"].get("relay_list", {}).get("serial", 0) >= without[0]
                 ]
                 yield from (
                     (ban, e)
