@@ -520,3 +520,52 @@ fetch every piece, and calls may delete a disk's worth. P63: a gateway's address
 | 11 | They ran out of time on the crowded machine: `tcp_readers_hiccup…`, `sim_directory_outage…`, `mirror_deletes_last…`, `verify_calls_damage…`, `stallers_starve…`, `verify_ignores_later…`, `mirror_drops_catalogue…`, `large_catalogue_freezes…`, `restored_mirror_offers…`, `slow_disk_share…` and `sim_large_archive…` |
 
 At the lowest priority, each script got a tenth of a core, so most of the first half hour was wasted. They need a quiet machine.
+
+## What 0.4.0 promises less
+
+Somebody who wrote none of the code compared the table with that of fc2e646a, and with the README, the changelog and the known issues.
+
+| promise | what is less | why |
+|---|---|---|
+| P5 | Nothing in its words, but [four real crowds in ten](measuring-the-downlink.md#ten-more-on-16-cores-each) exceeded the bound on a shared virtual machine | The margin is 5 to 20 ms |
+| P22, P68 | A home whose guards have all expired waits while it cannot save new ones. It used to go on with unsaved ones | [Each start drew its own](bugs/parallel_commands_each_draw_guards.md) |
+| P24 | The strictest limit of a home's commands applies to them all | [One node](one-node.md) |
+| P30, P48, P51 | A reader's seeding ends at a takedown, which even a refused `publish` makes. A mirror serves nothing while it may have missed one | [Takedowns](takedowns.md) |
+| P33 | An overloaded network may keep a download waiting for 16 minutes | [Turns](turns-at-the-guards.md) |
+| P43 | `--all-new-files` waives less, and a restored home that lacks a collection's last link may ask all the same | [Consent](consent.md) |
+| P53, P115 | A mirror takes its publisher's word for a reading. Calls may delete a disk's worth, and are not in the background | [Calls](calls.md) |
+| P63 | A gateway's addresses name files | They can be cited |
+| P84 | 0.4.0 works with no earlier release | Protocol 4 |
+| P127 | A guard can tell the rough size of a download of under 200 kB from its circuits | [Small downloads](turns-at-the-guards.md) |
+| P140 | It rests on a hidden seeder keeping 256 connections, where it kept 512. Before that limit, the promise was false at 50 and 100 cells | [The attack](whole-day.md#what-it-gives-an-attacker) |
+| P142 | One home can no longer both run a relay and seed hidden | [Volunteering](volunteering.md) |
+
+These had promised more than the known issues or the measurements allow, and now have the limit: P16 (an interruption while `get` loads), P34 (two minutes after a disaster),
+P48 (a home that has never signed), P102 (a catalogue cited under 0.2.0) and P133 (a lost ban).
+
+## The last check of 0.4.0
+
+The same reader checked 6f61e42e. Later commits were read where the text says so, but no storm ran on them.
+
+### The tests that had changed since 1af04216
+
+| change | verdict |
+|---|---|
+| `conftest.py` seeds `os.urandom` in simulated homes | No assertion or limit changed. But CI now sees one draw for good, so a rare failure shows only with `--draws`. With 7490, the 114 tests of takedowns, withdrawals, dark and waiting mirrors and restarted rings passed. The other tests were not tried on another draw |
+| `model/restoring.py` allows a question after a restore | **Looser, rightly.** Only a home that lacks the last link may ask, and the answer must then succeed |
+| `test_multipath.py` orders three sizes by claim, and not by connections | **Looser, with the design.** The factors are the same, but nothing orders the numbers of connections now |
+| `test_saved_guards.py` expects no guard, where it expected unsaved ones | Stricter about the leak. The scene is the same |
+| `test_joining.py` shares publicly | The same assertions. A home that has seeded hidden is now refused earlier |
+| `test_trouble.py` uses a pool; fake disks answer `examine`; `commit_shares`; fixed bytes in `test_player.py`; more probes in `guard_search.py` | Scenes, seeds and limits are kept. `test_every_disk_operation.py` also injects faults into `examine` |
+| `peak-lent.json` gives its mirrors their disks in turn | **An easier scene,** so its figures cannot be compared with earlier ones |
+| 133f758e, 11347c58 | As strict. The first leaves out a file that is no collection's. The second counts a wait that ended before the faults did as a trial, and changes no verdict of failure |
+| e220b74c | Nothing waits between emptying the mirror's tables and filling them |
+
+No budget, CI script or Makefile had changed. Reading the source's changes found no loss, leak or wrong answer. The [three reviews](known-defects.md#the-reasons-that-were-still-missing) and their fixes were
+not refuted. B20 remains a choice and no proof, and a takedown under a newer edition is silent in a home that has never signed.
+
+### A planted bug that hit the wrong node
+
+In CI, `test_a_reader_keeps_its_edition_when_only_an_older_one_is_on_offer` hung once with its planted bug. The homes showed two editions with one version, and the reader waited for the
+one that nobody served. We first took that for the product's fault. But the bug was planted in the publisher too, where the ring's older pointer erased a takedown that had been signed in the same second.
+With that race forced in the simulator, the product signed versions 17 and 18, the plant 17 twice, and a plant that spares publishers 17 and 18. Somebody else made that change, and the scene and its assertions are the same.
