@@ -46,7 +46,7 @@ class Bans(Village):
     def listed_by(self, node):
         """The serial of a directory's list, and each listed relay's id by its address. Or None."""
         before, relays, after = (self.ask_directory(node, one) for one in ("status", "relays", "status"))
-        if before and relays and after and before["serial"] == after["serial"]:
+        if before and relays and after and before.get("serial", -1) == after.get("serial"):
             return after["serial"], {one["addresses"][0].split(":")[0]: one["id"] for one in relays}
         return None
 
