@@ -83,7 +83,7 @@ def consent_question(
         "These files have changed, and may be damaged, outdated or private": _by_folder(
             (one.path, remark_on_edit(one)) for one in present if not one.is_new
         ),
-        "These new files would go out. Read the list, since any may be private": _by_folder(
+        "These files would go out, and may be private": _by_folder(
             (one.path, one.remark) for one in present if one.is_new
         ),
     }
