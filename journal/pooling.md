@@ -155,7 +155,7 @@ Judged figures are means of three seeds, and ratios to fc2e646a are on the same 
 | `day`'s p95 at 0.7, and no size slower | **0.81.** Of nine medians by size, eight fell and one rose by 4% | 4.23; 2.98, on the first table's seeds | the same | The largest third, whose worst ratios are 5.5-9. They go last by design, and [every equalising rule lost](who-goes-first.md) |
 | `peak` 1.4 / 1.85 | 1.30 / **1.86,** from 1.47 / 2.00, in one pair | 1.29 / 1.84; 1.31 / 1.75 | the size rule, redraws, both kinds of weight | Little: the target is within 6% of the floor |
 | `duel-busy` 1.5 / 1.9 | **1.63 / 2.15** | 1.58 / 2.07; 1.47 / 1.82 | the same | The target is within 4% of the floor. Weights that could rise gave 1.45 / 1.96 in the model, and failed their attack |
-| a twentieth: 1.55 / 2.0, worst 4, 92% | **1.62-1.68 / 2.00-2.04, 4.5-4.7, 89-90%** | 1.50 / 1.99, 93%; 1.48 / 1.93 | the same, age, and dating newcomers | Newcomers are 4 idle points, and the model has none. The worst is one early arrival |
+| a twentieth: 1.55 / 2.0, worst 4, 92% | **1.62-1.70 / 2.00-2.19, 4.2-4.7, 87-90%,** on three builds and seeds. The last is 6f61e42e, at 1.70 / 2.19 and 87%, and why it is worse is not traced | 1.50 / 1.99, 93%; 1.48 / 1.93 | the same, age, and dating newcomers | Newcomers are 4 idle points, and the model has none. The worst is one early arrival |
 | `single-public` and `worst-links` lose at most 3% | They gained 2% and 3%, on three seeds each | | | |
 | `swarm` does | **Not judged.** One disturbed pair of `third-of-swarm` went from 1.39 / 2.12 to 1.44 / 2.09 | | | It needs 32 idle cores |
 | the shared lines do | **Not settled:** see below | | | |
