@@ -87,6 +87,7 @@ Of the 1,750 surviving downloads, 72 had lost every complete source. One of thos
 **The two ideals.** The report left out every download that could not finish, since the model would wait for it for ever. Its comment said that this "can only shorten the ideal times", and nobody had asked by
 how much. It gives the 1,678 the whole network for five minutes in which 2,500 shared it. So its median is 440 s, where the same workload with no disaster has 583 s. Given all 2,500 and the outages, the same frozen model
 has 581 s. We think that is what the target meant. But we saw it only during the run, and it turns a miss into a pass, so the report keeps the old figure and prints the new one beside it.
+A reviewer found its code sound, and ruled that 3.23 remains the figure to set against the target.
 By either, the worst ratios are downloads that began in the first seconds, when the ideal gives them an empty network.
 
 **What held.**

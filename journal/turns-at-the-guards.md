@@ -162,7 +162,25 @@ These ran under the judge with the changes above, once each, on seven cores of a
 **Two earlier runs with 400 saved nothing in two minutes, and we stopped them.** All their processes shared the seven cores. Starting them starved the guards, which then got 7% of a core each, and the readers' repeated handshakes
 kept the cores full. Readers do not share a relay's processor in real life. But a guard that is that slow did not work its way out of 240 newcomers either.
 
+## Two later pairs, and a collapse
+
+These ran fc2e646a and 6f61e42e side by side, on ten cores each of a machine that was busy and slow.
+
+| `overload` | fc2e646a | 6f61e42e |
+|---|---|---|
+| seed 7404, where the judge distrusts both for lateness | 1.84 / 2.93, and 8.42 bytes | 1.45 / 2.43, and 7.39 bytes |
+| seed 7405, at a load of 170 to 500, stopped after nine minutes | 61 of 200 saved | **none saved** |
+
+**The second is the same collapse as with 400 readers, and it did not end by itself.** Starting the readers took 47 s instead of 20. Eight minutes later, one guard had stood still for 340 of 564 s, and its loop was 98% busy. It held 1,446 links
+for at most 200 users, had 7,795 cells queued, and used none of its uplink. It had counted 87,000 handshakes without a cookie, and refused 45,000 circuits for want of processor time. Readers were trying TCP too, the directories signed no list,
+and seeders could not announce. Most readers never got a manifest, and so never joined a line.
+
+Our guess is that readers' retries keep the shared cores full, and that the guard spends what it gets on handshakes whose links are abandoned before it answers. We have not shown that, nor whether fc2e646a would do the same on those cores. It never happened when the relays had cores of their own.
+To reproduce it, run `overload` with 400 readers on seven cores.
+
 ## What is left
 
+- That collapse. Admission begins only after a link is open, so it does not protect a guard that is short of processor time.
+- `overload` has not met its 1.4 / 2.4 since the changes for small downloads, but has had no quiet machine either.
 - The median for 200 kB needs a pair of runs on a quiet machine.
 - Relays are 86-90% busy, and the floor needs all of them.

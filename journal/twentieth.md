@@ -97,3 +97,13 @@ No earlier commit ran on that seed. So p95 is at the target on one seed and 2% a
 
 In the third run the lab's emulated links had passed for stamped ones, so its readers rested without usable stamps. This run has that mended. Its `lateness` was 0.03,
 and large `download` relays were 91% busy in seconds 300-600.
+
+## The fifth run
+
+The size rule has changed since, in [the number of paths](whole-day.md) and [after losses](disaster.md), so the question was asked again. 6f61e42e on seed 7457 gave **1.70 / 2.19, and 4.18 at worst,** with relays 87% busy and
+6.14 relayed bytes. All 109 GB were identical to the originals. **That misses all four targets, and its p95 is the worst since fc2e646a.** No other commit ran on that seed, so we cannot say whether the code is the cause.
+
+- **Two of the 20 machines were short of processor time,** although from outside the median was 66% busy and the busiest 83%. Their relays released 39% and 17% of their datagrams late. Their large `download` relays
+  were 33% and 63% used, where the other five were 83-97%. That is about the two or three points of capacity that this run lacks.
+- **The last tenth were nearly all readers of the few collections with public seeders.** Those had 2.38 at p95, and the others 2.05. In the fourth run it was 1.93 and 2.05. One of the hottest collection's two public seeders was on a slow machine.
+- A directory once went three periods without a list, which is not traced.

@@ -36,7 +36,6 @@ run/                        control sockets, locks, and the daemon's temporary f
 import contextlib
 import os
 import re
-import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -75,8 +74,6 @@ _OWN_ENTRY = re.compile(
     )(\.damaged-\d+)?""",
     re.VERBOSE,
 )
-# A lock is tested by taking it, so two threads that tested at once would take each other for its holder.
-_testing_lock = threading.Lock()
 
 
 class Home:
@@ -249,8 +246,7 @@ class Home:
     def is_role_locked(self, role: str) -> bool:
         try:
             if (path := self.path / "run" / f"{role}.lock").exists():  # There may be no room to create it.
-                with _testing_lock:
-                    system.lock_file(path)()
+                system.probe_file_lock(path)
         except OSError as error:
             return isinstance(error, BlockingIOError)
         return False

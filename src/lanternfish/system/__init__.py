@@ -44,6 +44,7 @@ rename_replacing = _this.rename_replacing
 rename_exclusively = _this.rename_exclusively
 remove_file_or_empty_folder = _this.remove_file_or_empty_folder
 lock_file = _this.lock_file
+probe_file_lock = _this.probe_file_lock
 hold_file = _this.hold_file
 may_be_held = _this.may_be_held
 mark_path = _this.mark_path

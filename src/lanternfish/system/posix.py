@@ -308,6 +308,12 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def probe_file_lock(path: Path) -> None:
+    """Raises BlockingIOError if somebody is in `lock_file`. Two probes at once do not see each other."""
+    with _opened(path, os.O_RDONLY) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+
 def lock_folder(path: Path) -> Callable[[], None]:
     """Like `lock_file`, but needs no room, and outlasts the replacement of every file in the folder."""
     with contextlib.ExitStack() as held:
@@ -336,8 +342,8 @@ def hold_file(path: Path) -> Callable[[], None]:
 
 def may_be_held(path: Path) -> bool:
     """Returns False if no process is in `hold_file` for a file. It needs only the permission to read."""
-    with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
-        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    with contextlib.suppress(OSError):
+        probe_file_lock(path)
         return False
     return True
 

@@ -244,6 +244,11 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def probe_file_lock(path: Path) -> None:
+    """Takes the lock for a moment, so here another probe can pass for its holder."""
+    lock_file(path)()
+
+
 def lock_folder(path: Path) -> Callable[[], None]:
     """Windows cannot lock a folder, so a file in it stands in."""
     return lock_file(path / "folder.lock")
