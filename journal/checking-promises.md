@@ -569,3 +569,21 @@ not refuted. B20 remains a choice and no proof, and a takedown under a newer edi
 In CI, `test_a_reader_keeps_its_edition_when_only_an_older_one_is_on_offer` hung once with its planted bug. The homes showed two editions with one version, and the reader waited for the
 one that nobody served. We first took that for the product's fault. But the bug was planted in the publisher too, where the ring's older pointer erased a takedown that had been signed in the same second.
 With that race forced in the simulator, the product signed versions 17 and 18, the plant 17 twice, and a plant that spares publishers 17 and 18. Somebody else made that change, and the scene and its assertions are the same.
+
+### The runs
+
+All ran on 6f61e42e, once each. The five villages ran together on ten cores that they shared with other work, at a load of up to 170, so their times are no measurements.
+
+| storm | seed | faults | saved | result |
+|---|---|---|---|---|
+| rush | 7490 | 82 | 46 | All 28 checks held |
+| takedowns | 7491 | 103 | 59 | All 36 held |
+| bans | 7492 | 80 | 70 | **The storm itself went wrong,** twice. See below. All 26 checks hold on its record |
+| takeovers | 7493 | 76 | 32 | All 27 held |
+| lenders | 7494 | 64 | 43 | All 31 held, with only one call and one switching off |
+| simulated | 7490 to 7494 | 175 | 20 | All held. Three seeds had no evidence on guards, and none has any on memory |
+
+In `bans`, one of three watchers of the list ended after 89 s, when a directory's status had no serial. The other two watched to the end. A check then crashed on the status of a command that had no node yet.
+It now skips such a status, and the same record was judged again. The seed was not run again.
+
+**Only one whole storm fitted, where five were planned.** Each needs seven cores for thirteen minutes, and there were ten cores for 23.
