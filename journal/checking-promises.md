@@ -553,7 +553,7 @@ The same reader checked 6f61e42e. Later commits were read where the text says so
 |---|---|
 | `conftest.py` seeds `os.urandom` in simulated homes | No assertion or limit changed. But CI now sees one draw for good, so a rare failure shows only with `--draws`. With 7490, the 114 tests of takedowns, withdrawals, dark and waiting mirrors and restarted rings passed. The other tests were not tried on another draw |
 | `model/restoring.py` allows a question after a restore | **Looser, rightly.** Only a home that lacks the last link may ask, and the answer must then succeed |
-| `test_multipath.py` orders three sizes by claim, and not by connections | **Looser, with the design.** The factors are the same, but nothing orders the numbers of connections now |
+| `test_multipath.py` orders three sizes by claim, and not by connections | **Looser, with the design.** The factors are the same. Nothing ordered the numbers of connections, so a later commit added that for the smallest and the largest |
 | `test_saved_guards.py` expects no guard, where it expected unsaved ones | Stricter about the leak. The scene is the same |
 | `test_joining.py` shares publicly | The same assertions. A home that has seeded hidden is now refused earlier |
 | `test_trouble.py` uses a pool; fake disks answer `examine`; `commit_shares`; fixed bytes in `test_player.py`; more probes in `guard_search.py` | Scenes, seeds and limits are kept. `test_every_disk_operation.py` also injects faults into `examine` |
@@ -572,7 +572,7 @@ With that race forced in the simulator, the product signed versions 17 and 18, t
 
 ### The runs
 
-All ran on 6f61e42e, once each. The five villages ran together on ten cores that they shared with other work, at a load of up to 170, so their times are no measurements.
+All ran on 6f61e42e, once each. The five villages ran together on ten cores that they shared with other work, at a load of up to 170. The whole storm had seven shared cores, at a load of up to 300. So their times are no measurements.
 
 | storm | seed | faults | saved | result |
 |---|---|---|---|---|
@@ -581,9 +581,25 @@ All ran on 6f61e42e, once each. The five villages ran together on ten cores that
 | bans | 7492 | 80 | 70 | **The storm itself went wrong,** twice. See below. All 26 checks hold on its record |
 | takeovers | 7493 | 76 | 32 | All 27 held |
 | lenders | 7494 | 64 | 43 | All 31 held, with only one call and one switching off |
+| whole | 7495 | 280 | 113 | All 50 held. The siege added 41 ms, and a relay waited 0.1 ms for a processor at each turn |
 | simulated | 7490 to 7494 | 175 | 20 | All held. Three seeds had no evidence on guards, and none has any on memory |
 
 In `bans`, one of three watchers of the list ended after 89 s, when a directory's status had no serial. The other two watched to the end. A check then crashed on the status of a command that had no node yet.
 It now skips such a status, and the same record was judged again. The seed was not run again.
 
 **Only one whole storm fitted, where five were planned.** Each needs seven cores for thirteen minutes, and there were ten cores for 23.
+
+### The scripts of old bugs
+
+Of 252, only 170 ran to an end. **143 held at once, and three more on a second run.** None showed a new loss, leak or wrong answer. The first ten had three cores, shared with other work.
+
+| scripts | why they did not hold |
+|---|---|
+| 13 | They need `--add`, `--moved` or an answer, as the changelog says. Twelve could not set their scenes. `scripts_addition_voids_a_persons_edit` reports its defect, since sharing an edit no longer accepts it for `verify` |
+| 7 | They lacked exFAT, mergerfs, LibreOffice, the Windows bundle or an earlier build |
+| 1 | `parallel_commands_each_draw_guards` waits for each command's own socket, and a home now has one node |
+| 3 | **They failed on the crowded cores, and held on less crowded ones.** In `stallers_starve_the_manifest`, twelve readers took over 120 s, and then 5 to 29. In `verify_calls_damage_intact`, a `get` stood for 120 s. In `mirror_drops_catalogue…`, the mirror heard of no edition in 90 s. Load is the likely cause, but was not shown to be |
+| 3 | **Still undecided:** `mirror_deletes_last_whole_copy` and `large_catalogue_freezes_daemon` ran out of time, and `mirrors_of_one_catalogue…` was stopped after four minutes |
+
+**82 were not run, or were cut off.** They include all of `directory`, `isolation` and `delays`, and nearly all of `outside`, `relay` and `swarm`. Three of the eleven that were undecided before are among them: `tcp_readers_hiccup…`,
+`sim_directory_outage…` and `sim_large_archive…`.
