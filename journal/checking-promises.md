@@ -603,3 +603,11 @@ Of 252, only 170 ran to an end. **143 held at once, and three more on a second r
 
 **82 were not run, or were cut off.** They include all of `directory`, `isolation` and `delays`, and nearly all of `outside`, `relay` and `swarm`. Three of the eleven that were undecided before are among them: `tcp_readers_hiccup…`,
 `sim_directory_outage…` and `sim_large_archive…`.
+
+### On e26cf4b3
+
+These followed the last change of source, on a machine with cores to spare.
+
+- A whole storm on seed 7496 had 320 faults, and all 50 checks that it tries held. The siege added 36 ms. The five villages were not repeated.
+- The three undecided scripts held, and so did 67 in a run of 70 that had no verdict yet. Of the other three, one needs exFAT. `sim_one_liar_throttles_a_relay` and `sim_three_liars_throttle_a_relay` import a module
+  that moved when `link` was split. The storm's `liars_throttle_no_relay` held.

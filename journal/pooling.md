@@ -153,12 +153,12 @@ Judged figures are means of three seeds, and ratios to fc2e646a are on the same 
 | `wide`'s p95 and worst at 0.65 | **0.94 and 0.99.** The median is at 0.90 | 2.10; 1.59 | the same, and the size rule | Even the floor is 0.68 of the model without any of these designs, at 2.34. Among 28 downloads, p95 is the second worst, and it moved from 0.79 to 1.17 between seeds |
 | `evening`'s, at 0.65 | **0.86 and 0.87** | 4.87; 2.53 | the same | Exact prices on the same paths take an eighth off. The rest needs more lanes, and so more guards |
 | `day`'s p95 at 0.7, and no size slower | **0.81.** Of nine medians by size, eight fell and one rose by 4% | 4.23; 2.98, on the first table's seeds | the same | The largest third, whose worst ratios are 5.5-9. They go last by design, and [every equalising rule lost](who-goes-first.md) |
-| `peak` 1.4 / 1.85 | 1.30 / **1.86,** from 1.47 / 2.00, in one pair | 1.29 / 1.84; 1.31 / 1.75 | the size rule, redraws, both kinds of weight | Little: the target is within 6% of the floor |
+| `peak` 1.4 / 1.85 | 1.30 / 1.79, from 1.44 / 2.00. One seed of the three gave 1.86, and one 1.89 | 1.29 / 1.84; 1.31 / 1.75 | the size rule, redraws, both kinds of weight | Little: the target is within 6% of the floor |
 | `duel-busy` 1.5 / 1.9 | **1.63 / 2.15** | 1.58 / 2.07; 1.47 / 1.82 | the same | The target is within 4% of the floor. Weights that could rise gave 1.45 / 1.96 in the model, and failed their attack |
 | a twentieth: 1.55 / 2.0, worst 4, 92% | **1.62-1.70 / 2.00-2.19, 4.2-4.7, 87-90%,** on three builds and seeds. The last is 6f61e42e, at 1.70 / 2.19 and 87%, and why it is worse is not traced | 1.50 / 1.99, 93%; 1.48 / 1.93 | the same, age, and dating newcomers | Newcomers are 4 idle points, and the model has none. The worst is one early arrival |
 | `single-public` and `worst-links` lose at most 3% | They gained 2% and 3%, on three seeds each | | | |
 | `swarm` does | **Not judged.** One disturbed pair of `third-of-swarm` went from 1.39 / 2.12 to 1.44 / 2.09 | | | It needs 32 idle cores |
-| the shared lines do | **Not settled:** see below | | | |
+| the shared lines do | On quieter cores, seed 7426, old and then new (e26cf4b3): a reader beside CUBIC 0.94, 0.94 and BBR 1.07, 0.98; a seeder 1.01, 1.04 and 0.88, 0.85. The earlier pairs are below | | | |
 
 `yardstick/lines.py` ran ten pairs, old and new at once. In seven the emulator fell behind (a lateness of 0.02-0.13), and the new ratio was from 0.72 to 1.44 of the old. The other three were a reader beside a video, at 1.78 against the new 1.92 and 1.26 against 1.22,
 and a seeder beside CUBIC, at 1.19 against 1.13. The raw results are in `lab/results/6f61e42/other-workloads`.

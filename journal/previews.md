@@ -44,6 +44,9 @@ in Chromium. Everything ran on one core, which other work also kept busy, so the
 line carries 64 kB a second, so it was busy for most of each wait, with two to three times the size of the pieces. We guessed that redundant
 requests were the excess, but they explain only about 100 kB. Next, repeat this on idle cores, and sort what the reader receives by its purpose.
 
+**With three cores to itself, it meets both.** At e26cf4b3, on seed 7407, the thumbnails took 13.2, 11.1 and 12.4 s, and the map 17.9, 18.9 and 18.0 s. The reader received
+675-729 kB and 926-1,087 kB, so the excess of bytes remains.
+
 **Left.** A screen whose thumbnails lie in two pieces, or a collection with thousands of pictures and so longer lists, takes longer.
 Only a scan's first page has a preview, and a PDF has none. Pictures are decoded one at a time, so a large archive needs several editions
 of ten minutes. A mirror fetches a changed collection's previews whole, and one with a disk limit keeps none. A kept preview that rots without

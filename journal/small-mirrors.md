@@ -60,3 +60,8 @@ three collections. Their times mean nothing, because the relays stood still for 
 
 **Not measured:** either workload at its size, when this was written, and readers of a topic with hundreds of public seeders. The table above has forty mirrors in all.
 In [the simulation of many mirrors](many-mirrors.md#a-thousand-in-the-simulator), each newcomer did fetch from topics with up to 300, in about ten seconds, but only 5 kB.
+
+## Under the judge
+
+On seed 7404 at 6f61e42e, `peak-lent` gave 1.05 / 1.65, and `peak` 1.30 / 1.86. So p95 is at **0.89,** against an aim of 0.8, and the median at 0.81. Relayed bytes fell from 5.75 to 4.95 for each verified one.
+`peak-fast-mirror` has not been judged at its full size.

@@ -178,9 +178,21 @@ and seeders could not announce. Most readers never got a manifest, and so never 
 Our guess is that readers' retries keep the shared cores full, and that the guard spends what it gets on handshakes whose links are abandoned before it answers. We have not shown that, nor whether fc2e646a would do the same on those cores. It never happened when the relays had cores of their own.
 To reproduce it, run `overload` with 400 readers on seven cores.
 
+## The same seed, with cores to spare
+
+Seed 7405 then ran four more times, and all 200 were saved each time.
+
+| build | load | relays stood still | p50 / p95 / worst | relays busy | relayed bytes |
+|---|---|---|---|---|---|
+| e26cf4b3, beside other timed runs | 21-31 | 1.5% | 1.41 / 2.42 / 2.48 | 86% | 7.45 |
+| 1af04216, before the changes for small downloads | 4-21 | 0.3% | 1.32 / 2.28 / 2.35 | 90% | 7.40 |
+| e26cf4b3 again | 4 | 0 | 1.31 / 2.28 / 2.34 | 90% | 7.34 |
+| fc2e646a, beside that | 4 | | 1.73 / 2.78 / 2.99 | 87% | 8.33 |
+
+After the first two we suspected the changes. The third shows that the difference came with the machine's load, which costs about 6% here.
+
 ## What is left
 
 - That collapse. Admission begins only after a link is open, so it does not protect a guard that is short of processor time.
-- `overload` has not met its 1.4 / 2.4 since the changes for small downloads, but has had no quiet machine either.
 - The median for 200 kB needs a pair of runs on a quiet machine.
 - Relays are 86-90% busy, and the floor needs all of them.
