@@ -2,4 +2,4 @@
 
 from lanternfish import compiled  # noqa: F401  It must come before any module that may be compiled.
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"

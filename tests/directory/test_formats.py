@@ -23,7 +23,7 @@ def test_the_vectors_of_the_protocol_document():
     assert public_key_text(bytes(32))[:24] == "poumlasywp2jrx54d47hh2s6"
     assert relay_id(bytes(range(32))).hex() == "237fa1d94f90c2a86ccf235a0b16666d"
     relay = Relay(bytes(range(32)), ("192.0.2.1", 7400), Side.SEED, 2_500_000)
-    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a00404c00002011ce800"
+    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a00505c00002011ce800"
 
 
 def test_a_network_survives_its_file_and_the_wire_in_any_order():

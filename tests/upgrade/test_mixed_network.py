@@ -74,20 +74,20 @@ def test_downloads_go_on_while_the_network_upgrades_and_an_authority_fails(seed)
     readers = [world.downloader(TALK, down=MBIT / 4) for _ in range(3)]
     upgrade_authority(first)
     for relay in world.relays[::3]:
-        upgrade_relay(relay, ProtocolVersionRange(4, 5))
+        upgrade_relay(relay, ProtocolVersionRange(5, 6))
     world.sim.run(15)
     # A reader that builds no circuits may be two lists behind its guard, and so need not know yet.
     informed = [one.machine for one in readers if CLAIM in listing(world.relays[0], one.machine).extensions]
     assert len(informed) >= 2
     for machine in *world.authorities, *world.relays, *informed:
         listed = listing(world.relays[0], machine)
-        assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((4, 5), b"new", 0)
+        assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((5, 6), b"new", 0)
 
     upgrade_authority(second)
     world.sim.run(15)
     for reader in readers:
         listed = listing(world.relays[0], reader.machine)
-        assert (listed.protocols, listed.extensions[CLAIM]) == ((4, 5), b"new")
+        assert (listed.protocols, listed.extensions[CLAIM]) == ((5, 6), b"new")
     first.kill()  # so no list is signed without the authority that understands none of this
     world.sim.run(6)
     serial = directory_client(old).consensus.serial
@@ -107,7 +107,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
     world = World(1)
     strangers = [world.relay(up=60 * MBIT) for _ in range(4)]
     for relay in strangers:
-        upgrade_relay(relay, ProtocolVersionRange(5, 6))
+        upgrade_relay(relay, ProtocolVersionRange(6, 7))
     world.settle()
     world.seeder(TALK)
     reader = world.downloader(TALK)
@@ -118,7 +118,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
 
 
 @pytest.mark.parametrize(
-    ("version", "advice"), [(3, "operators have yet to upgrade"), (5, "upgrade Lanternfish")]
+    ("version", "advice"), [(4, "operators have yet to upgrade"), (6, "upgrade Lanternfish")]
 )
 def test_a_reader_who_can_use_no_relay_is_told_who_has_to_upgrade(version, advice):
     world = World(1)
@@ -132,7 +132,7 @@ def test_a_reader_who_can_use_no_relay_is_told_who_has_to_upgrade(version, advic
 
 
 def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_told(monkeypatch):
-    monkeypatch.setattr(descriptors, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(5, 5))
+    monkeypatch.setattr(descriptors, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(6, 6))
     world = World(1)
     world.seeder(TALK)
     world.settle()
@@ -202,8 +202,8 @@ def test_by_default_a_directory_tells_only_the_releases_of_earlier_protocols_to_
     options = federation.run.make_context("run", words).params
     advice = UpgradeAdvice(options["recommend"], options["require"])
     assert advice.warning is None
-    monkeypatch.setattr(versions, "CURRENT_RELEASE", ReleaseVersion(0, 3, 0))
-    assert "needs 0.4.0 or later" in advice.mandatory_upgrade_message
+    monkeypatch.setattr(versions, "CURRENT_RELEASE", ReleaseVersion(0, 4, 0))
+    assert "needs 0.5.0 or later" in advice.mandatory_upgrade_message
 
 
 def test_a_refusal_of_a_later_kind_is_still_a_refusal():

@@ -92,8 +92,8 @@ class UpgradeAdvice(NamedTuple):
         )
 
 
-SUPPORTED_PROTOCOL_VERSIONS = ProtocolVersionRange(4, 4)
+SUPPORTED_PROTOCOL_VERSIONS = ProtocolVersionRange(5, 5)
 # The first release that speaks that protocol. Authorities require it, which tells earlier ones to upgrade.
-OLDEST_COMPATIBLE_RELEASE = ReleaseVersion(0, 4, 0)
+OLDEST_COMPATIBLE_RELEASE = ReleaseVersion(0, 5, 0)
 CURRENT_RELEASE = ReleaseVersion.parse(__version__)
 NO_UPGRADE_ADVICE = UpgradeAdvice()

@@ -54,7 +54,7 @@ from lanternfish.wire.stamps import (
     parse_format_stamp,
 )
 
-HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conversions.py` lists.
+HOME_FORMAT_VERSION = 7  # The library's records are converted, as `library/conversions.py` lists.
 FIRST_FORMAT_WITH_LIBRARY = 2
 NETWORK_FILE_NAME = "network.toml"
 VOLUNTEER_FILE_NAME = "volunteer.json"
