@@ -110,8 +110,11 @@ def usable_cores() -> int:
 
 
 def create_memory_file(size: int) -> int:
-    """Returns the descriptor of a nameless file that is on no disk. Only Linux has those."""
-    if sys.platform != "linux":
+    """Returns the descriptor of a nameless file that is on no disk. Only Linux has those.
+
+    A Python that was built for an old C library, as conda-forge's is, cannot make one even there.
+    """
+    if sys.platform != "linux" or not hasattr(os, "memfd_create"):
         raise OSError(errno.ENOSYS, "this system has no files in memory")
     os.ftruncate(file := os.memfd_create("lanternfish"), size)
     return file

@@ -22,6 +22,8 @@ _SEGMENT_HEADER_BYTES = {socket.AF_INET: 52, socket.AF_INET6: 72}  # IP and TCP,
 _TCP_INFO = struct.Struct("=120xQQII56xQ")
 _ROUND_TRIPS = struct.Struct("=68xI76xI")  # From the same: `rtt` and `min_rtt`.
 _SO_MAX_PACING_RATE, _MAX_PACING_BYTES_PER_S = 47, 2**31 - 1  # Linux's.
+# A Python that was built for an old C library has no name for it.
+_TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else getattr(socket, "TCP_NOTSENT_LOWAT", None)
 # Linux's SO_MEMINFO: the memory of the receive queue, and of the send queue.
 _SO_MEMINFO, _MEMORY_INFO = 55, struct.Struct("=I16xI")
 
@@ -49,9 +51,9 @@ def tune_for_cells(sock: socket.socket) -> None:
 
 
 def limit_unsent_bytes(sock: socket.socket) -> None:
-    if hasattr(socket, "TCP_NOTSENT_LOWAT"):
+    if _TCP_NOTSENT_LOWAT:
         with contextlib.suppress(OSError):
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
     if measure_usage(sock) is None:
         with contextlib.suppress(OSError):
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNMEASURED_SEND_BUFFER_BYTES)
@@ -130,8 +132,8 @@ def reset_on_close(sock: socket.socket) -> None:
 
 @contextlib.contextmanager
 def as_private_file(content: bytes) -> Iterator[str]:
-    """Yields a path with the given content, since TLS loads keys only from files. Linux needs no disk."""
-    if sys.platform == "linux":
+    """Yields a path with the given content, since TLS loads keys only from files. Linux can use memory."""
+    if sys.platform == "linux" and hasattr(os, "memfd_create"):
         with open(os.memfd_create("key"), "wb", buffering=0) as file:
             file.write(content)
             yield f"/proc/self/fd/{file.fileno()}"
