@@ -13,7 +13,6 @@ from lanternfish.library import links
 from lanternfish.runtime import Refused
 from lanternfish.store import LocalDisk, disk_name, mounts
 from tests.archive.plans import confirmation, restore_files
-from tests.open_bugs import open_bug
 from tests.store.rig import put, rot
 
 
@@ -317,7 +316,6 @@ def test_a_download_says_that_its_disk_hangs_and_its_files_are_not_awaited_for_e
     assert not owner.client.transfers[id].is_working_locally
 
 
-@open_bug("hung_disk_stops_all_checks", TimeoutError)
 def test_a_log_that_hangs_during_a_check_does_not_stop_the_next_check(owner, hang, monkeypatch):
     def hang_and_verify(check):
         hang()
@@ -325,8 +323,8 @@ def test_a_log_that_hangs_during_a_check_does_not_stop_the_next_check(owner, han
 
     films, maps = (put(owner.folder / name, {"tape": b"tape"}) for name in ("films", "maps"))
     (owner.folder / "nas").mkdir()
-    verify = FixityCheck.verify_and_log
-    monkeypatch.setattr(FixityCheck, "verify_and_log", hang_and_verify)
+    verify = FixityCheck.verify
+    monkeypatch.setattr(FixityCheck, "verify", hang_and_verify)
     owner.call("verify", paths=[str(films)], log=str(owner.folder / "nas" / "log"))
     owner.sim.run(5)
     assert owner.stream("inspect", path=str(maps))

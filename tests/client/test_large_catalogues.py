@@ -126,6 +126,22 @@ def test_an_anthology_stops_serving_a_collection_whose_seeding_has_closed(owner,
     assert reader.run(fetcher.fetch(ShareUri.parse(links[2])))
 
 
+def test_a_fetcher_outlasts_a_pause_of_its_machine(owner, reader):
+    _, _, links = publish(owner)
+    fetcher = AnthologyFetcher(reader.client.user_node, owner.client.seeds.anthology.manifest)
+    owner.machine.pause()
+    endings, host = [], reader.client.host
+    host.spawn(fetcher.fetch(ShareUri.parse(links[0])), lambda _, error: endings.append(error))
+    reader.sim.run(0.5)
+    # An event that is reported first puts off every coroutine, but no timer.
+    host.timer(lambda now: host.report("warning", message="awake"), reader.sim.now + 0.1)
+    reader.machine.pause()
+    reader.sim.run(12)
+    reader.machine.resume(), owner.machine.resume()
+    reader.sim.run_until(lambda: endings, 60)
+    assert endings == [None]
+
+
 def test_mirrors_look_up_none_of_the_small_collections(world, owner, reader, tmp_path, looked_up):
     catalogue, _, links = publish(owner)
     assert mirror(reader, catalogue) == FILES

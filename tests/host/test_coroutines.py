@@ -123,3 +123,16 @@ def test_an_exception_that_nobody_awaits_ends_the_node(sim, host):
     host.spawn(fail())
     with pytest.raises(KeyError):
         sim.run(1)
+
+
+def test_a_supervised_service_begins_again_after_a_failure(sim, host):
+    async def service():
+        starts.append(host.now)
+        if len(starts) < 3:
+            raise ZeroDivisionError
+
+    starts, failures = [], []
+    host.on_failed_service = failures.append
+    host.supervise(service)
+    sim.run(100)
+    assert len(starts) == 3 and len(failures) == 2 and starts[1] > starts[0] + 1

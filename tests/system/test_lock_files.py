@@ -1,6 +1,7 @@
 """A lock file has one holder, even while its holders delete it. This also runs under Wine."""
 
 import contextlib
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -29,3 +30,19 @@ def test_rivals_never_hold_a_lock_together(tmp_path, deletes):
     path, holders = tmp_path / "lock", []
     with ThreadPoolExecutor(RIVALS) as pool:
         assert [*pool.map(compete, range(RIVALS))] == RIVALS * [TURNS * [1]]
+
+
+@pytest.mark.skipif(not hasattr(os, "fork"), reason="it needs fork")
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_does_not_keep_its_parents_lock(tmp_path):
+    unlock, (started, start), (ended, end) = system.lock_file(tmp_path / "lock"), os.pipe(), os.pipe()
+    if not (child := os.fork()):
+        os.write(start, b"!"), os.read(ended, 1), os._exit(0)
+    try:
+        os.read(started, 1)
+        unlock()
+        system.lock_file(tmp_path / "lock")()
+    finally:
+        os.write(end, b"!"), os.waitpid(child, 0)
+        for descriptor in started, start, ended, end:
+            os.close(descriptor)

@@ -99,9 +99,9 @@ def other_mirrored_editions(copy: LocalCollection) -> list[Manifest]:
 def was_deleted_by_mirror(disk: Disk, path: Path) -> bool:
     """Whether a collection has gone from a mirror's folder, and no mirror there still has a marker for it."""
     place = path.parent
-    if not _COPY_NAME.fullmatch(place.name) or disk.stat(path):
-        return False
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError):  # The check itself reports a disk that fails.
+        if not _COPY_NAME.fullmatch(place.name) or disk.stat(path):
+            return False
         marks = disk.list_folder(place.with_name(_MARKS))
         return not any(Path(name).stem.endswith(f"-{place.name}") for name in marks)
     return False

@@ -11,16 +11,17 @@ from queue import Full, Queue
 from typing import TextIO
 
 MAX_WAITING_LINES = 1024  # While this many wait for one stream, further lines are dropped.
+MAX_WAITING_EVENTS = 100_000  # Likewise for a daemon, which may announce a whole catalogue at one moment.
 MAX_LOG_DRAIN_S = 2.0  # A process that is ending waits this long for each stream to take its last lines.
 
 
 class _BackgroundStream(io.TextIOBase):
     """Stands in for a stream, and passes whole lines to a thread that writes them."""
 
-    def __init__(self, raw: io.RawIOBase, encoding: str) -> None:
+    def __init__(self, raw: io.RawIOBase, encoding: str, max_lines: int) -> None:
         self._raw, self._encoding = raw, encoding
         self._begun = ""
-        self._lines: Queue[str | None] = Queue(MAX_WAITING_LINES)
+        self._lines: Queue[str | None] = Queue(max_lines)
         self._thread = threading.Thread(target=self._write_lines, daemon=True)
         self._thread.start()
 
@@ -45,20 +46,28 @@ class _BackgroundStream(io.TextIOBase):
 
 
 @contextlib.contextmanager
-def logging_in_background() -> Iterator[None]:
+def logging_in_background(max_lines: int = MAX_WAITING_LINES) -> Iterator[None]:
     """Meanwhile, nothing that is printed or logged blocks or fails. What cannot be written is lost."""
     with contextlib.ExitStack() as stack:
-        stack.enter_context(contextlib.redirect_stdout(_stand_in_for(sys.stdout, stack)))
-        stack.enter_context(contextlib.redirect_stderr(_stand_in_for(sys.stderr, stack)))
+        stack.enter_context(contextlib.redirect_stdout(_stand_in_for(sys.stdout, stack, max_lines)))
+        stack.enter_context(contextlib.redirect_stderr(_stand_in_for(sys.stderr, stack, max_lines)))
         yield
 
 
-def _stand_in_for(stream: TextIO, stack: contextlib.ExitStack) -> TextIO:
+@contextlib.contextmanager
+def warning_in_background() -> Iterator[None]:
+    """Does the same for the logger alone, through which a command's node speaks."""
+    with contextlib.ExitStack() as stack:
+        _stand_in_for(sys.stderr, stack, MAX_WAITING_LINES)
+        yield
+
+
+def _stand_in_for(stream: TextIO, stack: contextlib.ExitStack, max_lines: int) -> TextIO:
     # The stream's buffer is bypassed, because Python aborts at exit if a blocked thread holds its lock.
     buffer = getattr(stream, "buffer", None)
     if not isinstance(raw := getattr(buffer, "raw", buffer), io.RawIOBase):
         return stream
-    background = _BackgroundStream(raw, stream.encoding)
+    background = _BackgroundStream(raw, stream.encoding, max_lines)
     stack.callback(background.drain)
     for handler in logging.getLogger().handlers:
         if isinstance(handler, logging.StreamHandler) and handler.stream is stream:

@@ -114,9 +114,7 @@ def run_daemon(
         process.callback(OwnRelay(api, client).close)
         process.host.report("ready", **serve(server, client))
         process.show = no_op_callback
-        client.listeners.append(
-            lambda event, _: show_if_there_is_room(show, event_to_json(event), driver.now())
-        )
+        client.listeners.append(lambda event, _: show(event_to_json(event), driver.now()))
         process.run(client, on_signal=runner.stop, answer=server.handle_call)
 
 

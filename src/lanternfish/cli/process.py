@@ -11,7 +11,7 @@ from typing import Any
 import click
 
 from lanternfish import system
-from lanternfish.cli.background_log import logging_in_background
+from lanternfish.cli.background_log import MAX_WAITING_EVENTS, logging_in_background
 from lanternfish.cli.full_disk import note_that_node_has_started
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json
@@ -79,9 +79,11 @@ class NodeProcess(contextlib.ExitStack):
         if command != "daemon":  # A daemon may start without a network, and join one by invitation.
             require_network(self._network)
         with contextlib.ExitStack() as undo:
-            # A user's output is the command's result, whereas a relay's or a directory's is only a log.
+            # The doctor's output is the command's result, whereas a server's is only a log.
             if role != "user":
                 undo.enter_context(logging_in_background())
+            elif command == "daemon":
+                undo.enter_context(logging_in_background(MAX_WAITING_EVENTS))
             udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
             common.home.ensure_folder("run")

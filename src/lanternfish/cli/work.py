@@ -14,6 +14,7 @@ import click
 from click.core import ParameterSource
 
 from lanternfish.cli import full_disk
+from lanternfish.cli.background_log import warning_in_background
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json, print_notice
 from lanternfish.cli.process import error_for_early_stop, heeding_signals, note_signal
@@ -102,7 +103,7 @@ def session(
         can_ask=is_attended(common),
         on_wait=lambda wait: full_disk.show_if_there_is_room(show, event_to_json(wait), monotonic()),
     )
-    with heeding_signals(node.stop), contextlib.closing(node):
+    with warning_in_background(), heeding_signals(node.stop), contextlib.closing(node):
         yield node
 
 

@@ -122,6 +122,7 @@ class AnthologyFetcher:
         if not self._fetcher:
             self._fetcher = self._user.open_piece_fetcher(self.anthology.uri, began, self._on_piece)
             self._gives_up_at = began + ANTHOLOGY_PATIENCE_S
+        self._idle_timer.cancel()
         fetcher, self._awaited[piece] = self._fetcher, ConditionVariable(host)
         fetcher.want_pieces(self.anthology, 1 << piece, began)
         try:
@@ -132,13 +133,14 @@ class AnthologyFetcher:
                     host.now > began + UNHELD_COLLECTION_PATIENCE_S and self._is_unheld(piece)
                 ):
                     return None
-                self._idle_timer.set(host.now + IDLE_ANTHOLOGY_LIFETIME_S)
                 await self._awaited[piece].wait_until(lambda: piece in self._arrived, 1)
             return self.anthology.open_parcel(piece, self._arrived[piece])
         finally:
             fetcher.drop_unrequested_pieces(1 << piece)
             self._arrived.pop(piece, None)
             del self._awaited[piece]
+            if not (self._awaited or self._closed):
+                self._idle_timer.set(host.now + IDLE_ANTHOLOGY_LIFETIME_S)
 
     def close(self, now: float) -> None:
         self._closed = True

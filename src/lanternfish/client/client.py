@@ -10,7 +10,6 @@ through `listeners`.
 
 import contextlib
 import math
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import cache, partial
 from operator import attrgetter
@@ -22,6 +21,7 @@ from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_fro
 from lanternfish.client.ledgers import begin_reading_ledgers
 from lanternfish.client.limits import Limits
 from lanternfish.client.newer_editions import NewerEditionWatcher
+from lanternfish.client.permit import SeedingPermit
 from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.seeds import SeedManager
 from lanternfish.client.shared_node import Needs, SharedNode
@@ -32,7 +32,7 @@ from lanternfish.client.task_table import TaskTable
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.waits import WAITING_FOR_CONFIRMATION, WAITING_FOR_NETWORK, Waits
 from lanternfish.directory import Network, Side
-from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
+from lanternfish.host import ConditionVariable, Host, no_op_callback
 from lanternfish.host import Event as Report
 from lanternfish.library import requests
 from lanternfish.library.changes import DerivedValues, keys_with
@@ -50,9 +50,6 @@ ResultT = TypeVar("ResultT")
 # nobody is present to run `resume`.
 FAILED_TRANSFER_RETRY_S = 120
 RECONCILE_INTERVAL_S = 10
-# While anything is served, the library is re-read this often, to notice files that another process has
-# excluded from sharing. So it is in a home that another process may confirm.
-LIBRARY_POLL_INTERVAL_S = 1
 
 # Transfers that have been set aside have their saved files checked too, but are looked at only this often.
 SWEEP_INTERVAL_S = 5
@@ -94,7 +91,10 @@ class Client:
         # If set, it is called once a request needs the network, and calls `connect_to_network` or raises.
         self.connect_on_demand: Callable[[], object] | None = None
         self.node = node or SharedNode(host)
-        self.node.join(self)
+        host.now = now
+        self.permit = SeedingPermit(self, self._must_follow_choices, self.catch_up_with_library)
+        self.node.join(self, self.permit)
+        self.transfers_in_home, self.publications_in_home = self.node.transfers, self.node.publications
         self.viewed_pieces, self.receive = self.node.viewed_pieces, self.node.receive
         self._user: UserNode | None = None
         # The stored choices as they were when the tasks and seeds were last reconciled.
@@ -110,11 +110,10 @@ class Client:
         self.newer_editions = NewerEditionWatcher(self)
         self.listeners: list[EventListener] = []
         # Notified after every event, and whenever any task's state may have changed.
-        self.news = ConditionVariable(host)
-        # Each disk has one fixity check at a time, because it is fastest when it is read sequentially.
-        self.fixity_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
-        self.repair_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
-        self.repairing: list[str] = []  # The link of each repair that is under way.
+        self.news = ConditionVariable(host, self.node.news)
+        self.home_news, self.checks = self.node.news, self.node.checks
+        self.repairing = self.checks.repairing
+        self.on_failure: Callable[[Exception], object] = host.on_failed_service  # Of a reconciliation.
         self._closed = False
         self.reason_to_suspend: WaitingEvent | None = None
         self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
@@ -125,18 +124,17 @@ class Client:
         # One search serves all the downloads of a folder.
         self.updates_at_start = cast(UpdateFinder, cache(saved_updates_in))
         self._publications = PublicationLine(host)
-        self._timer = host.timer(self._periodic_reconcile, now)
+        self._timer = host.timer(self._reconcile_on_timer, now)
         self._sync_tasks_with_choices(now)
         if network:
             self.connect_to_network(network, now)
-        host.now = now
-        watchers = (
+        services: Sequence[Callable[[], Awaitable[object]]] = (
             begin_reading_ledgers(self, [*self.transfers.values()]),
-            self._watch_other_commands(),
-            report_silent_disks(self, self.node.clients),
-            self.newer_editions.run(),
+            self.permit.keep_renewed,
+            partial(report_silent_disks, self, self.node.clients),
+            self.newer_editions.run,
         )
-        self._watchers = [*map(host.spawn, watchers)]
+        self._watchers = [*map(host.supervise, services)]
 
     def connect_to_network(self, network: Network, now: float) -> None:
         """Connects the client to a network, as soon as its home is confirmed. Call this only once."""
@@ -153,7 +151,7 @@ class Client:
     def _start_node_if_allowed(self, now: float) -> None:
         if self.network and not (self._user or self.is_unconfirmed):
             self._user = self.node.start(self.network, now)
-            self.node.declare(self, Needs(self.limits), now)
+            self.node.declare(self, Needs(self.override_limits), now)
 
     def use_proxy(self, variables: dict[str, str]) -> None:
         """Adds the proxy that a command's environment names to those that are tried where UDP is blocked."""
@@ -180,10 +178,17 @@ class Client:
         return (await self.add_transfers(request))[0]
 
     async def add_transfers(
-        self, request: requests.TransferRequest, *more: requests.TransferRequest
+        self,
+        *wanted: requests.TransferRequest,
+        on_stored_too_late: Callable[[list[tuple[str, int]]], object] = no_op_callback,
     ) -> list[tuple[TransferTask, int]]:
-        """Stores requests, and returns the task of each, with the round that its `outcome_of` takes."""
-        rounds = await store_requests(self, [request, *more], self._table.by_subject, self._publications)
+        """Stores requests, and returns the task of each, with the round that its `outcome_of` takes.
+
+        Nothing is stored after a cancellation. If that comes during the commit, the callback gets the ids.
+        """
+        rounds = await store_requests(
+            self, wanted, self._table.by_subject, self._publications, on_stored_too_late
+        )
         self.go_online()
         return self._retry_transfers(*rounds)
 
@@ -294,15 +299,17 @@ class Client:
         """Stops every transfer that could write to this collection, until the context exits."""
         self.repairing.append(link)
         try:
-            for task in self.transfers.values():
+            for task in self.transfers_in_home():
                 if task.may_write_to_collection(link):
                     # A transfer that is not running may still have its files open for playback.
                     task.stop(self.host.now)
-            self.reconcile_tasks(self.host.now)
+            for client in self.node.clients:
+                client.reconcile_tasks(self.host.now)
             yield
         finally:
             self.repairing.remove(link)
-            self.schedule_reconcile()
+            for client in self.node.clients:
+                client.schedule_reconcile()
 
     # Delivery of events.
 
@@ -415,7 +422,7 @@ class Client:
             tasks = *transfers, *self.one_shot_tasks.values()
             fetches = any(task.is_running and task.needs_download_guards for task in tasks)
             seeds = frozenset(filter(None, self.choices.active_visibilities))
-            needs = Needs(self.limits, seeds, fetches, fetching_count > 0, bool(self._suspension))
+            needs = Needs(self.override_limits, seeds, fetches, fetching_count > 0, bool(self._suspension))
             self.node.declare(self, needs, now)
         self.news.notify()
 
@@ -457,12 +464,16 @@ class Client:
                 one.stop(now)  # It restarts without what the gate now withholds.
 
     def _apply_limits(self) -> None:
-        given, stored = self.override_limits, self.choices.current_settings
-        self.limits = Limits(
-            given.upload or stored.upload_limit,
-            given.download or stored.download_limit,
-            given.monthly or stored.monthly_limit,
-        )
+        stored = self.choices.current_settings
+        if self.node.clients[:1] == [self]:  # Only a daemon changes them, and it is always the first.
+            self.node.stored_limits = Limits(stored.upload_limit, stored.download_limit, stored.monthly_limit)
+        self.limits = self.override_limits.or_else(self.node.stored_limits)
+
+    def _reconcile_on_timer(self, now: float) -> None:
+        try:
+            self._periodic_reconcile(now)
+        except Exception as error:
+            self.on_failure(error)
 
     def _periodic_reconcile(self, now: float) -> None:
         if now >= self._swept_at + SWEEP_INTERVAL_S:
@@ -484,14 +495,8 @@ class Client:
             self._progress_due_at = now + len(self.transfers) // 100 * PROGRESS_DELAY_PER_100_TRANSFERS_S
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
 
-    async def _watch_other_commands(self) -> None:
-        while True:
-            await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
-            if self.is_unconfirmed or self.has_visitors or self.choices.has_seeding_transfer:
-                # If the library cannot be read, the choices that were last read stay in force.
-                with contextlib.suppress(OSError, Refused):
-                    await self.host.await_blocking_job("library", self.library.reload_from_database)
-                self.catch_up_with_library()
+    def _must_follow_choices(self) -> bool:
+        return self.is_unconfirmed or self.has_visitors or self.choices.has_seeding_transfer
 
     def catch_up_with_library(self) -> None:
         """Reconciles the tasks and the gate, if any job has read or committed newer choices."""

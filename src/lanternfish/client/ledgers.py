@@ -3,9 +3,8 @@
 There may be thousands. One that is started or shown reads its ledger at once, and the others take turns.
 """
 
-from collections.abc import Collection, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from functools import partial
-from typing import Any
 
 from lanternfish.client.task import TaskContext, TransferTask
 
@@ -13,8 +12,10 @@ LEDGERS_PER_TURN = 64
 MAX_TURN_S = 1.0  # The next turn then begins beside it, since its disk may hang.
 
 
-def begin_reading_ledgers(client: TaskContext, tasks: Sequence[TransferTask]) -> Coroutine[Any, Any, None]:
-    """Begins the first turn at once, and returns the coroutine that runs the others."""
+def begin_reading_ledgers(
+    client: TaskContext, tasks: Sequence[TransferTask]
+) -> Callable[[], Awaitable[None]]:
+    """Begins the first turn at once, and returns the service that runs the others."""
 
     async def read_in_turns() -> None:
         for at in range(LEDGERS_PER_TURN, len(tasks), LEDGERS_PER_TURN):
@@ -24,7 +25,7 @@ def begin_reading_ledgers(client: TaskContext, tasks: Sequence[TransferTask]) ->
     for task in tasks:
         task.ledger_awaited_until, task.has_read_ledger = None, False
     _open(client, tasks[:LEDGERS_PER_TURN])
-    return read_in_turns()
+    return read_in_turns
 
 
 async def wait_for_ledgers(client: TaskContext, tasks: Collection[TransferTask]) -> bool:

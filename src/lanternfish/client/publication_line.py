@@ -1,12 +1,9 @@
 """Commits publications in the order of their requests, without waiting for one whose disk hangs."""
 
 from collections.abc import Callable
-from typing import TypeVar
 
 from lanternfish.host import Host, Semaphore, SilentDiskError, no_op_callback
 from lanternfish.runtime.errors import Refused
-
-ResultT = TypeVar("ResultT")
 
 
 class PublicationLine:
@@ -17,8 +14,8 @@ class PublicationLine:
         self._turn = Semaphore(host, 1)
         self._overtaken = 0
 
-    async def commit(self, work: Callable[[Callable[[], None]], ResultT]) -> ResultT:
-        """Runs `work` in its turn. It must call its argument inside the transaction that commits it."""
+    async def take_turn(self) -> tuple[str, Callable[[], None]]:
+        """Returns the queue to use at once, and a check to make inside the transaction that commits."""
 
         def require_not_overtaken() -> None:
             if self._overtaken != earlier:
@@ -30,7 +27,7 @@ class PublicationLine:
             except SilentDiskError:
                 self._overtaken += 1
         earlier = self._overtaken
-        return await self._host.await_blocking_job(self._queue, lambda: work(require_not_overtaken))
+        return self._queue, require_not_overtaken
 
     @property
     def _queue(self) -> str:

@@ -64,7 +64,7 @@ class Seed:
         self._scanned = client.seeds.just_scanned.get(offer[:2])
         self._client = client
         self._host = client.host
-        self.coroutine = client.host.spawn(self._run())
+        self.coroutine = client.host.supervise(self._run)
 
     @property
     def is_announced(self) -> bool:

@@ -5,14 +5,15 @@ users by timing their links, so a home that only seeds must have no link to a gu
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from lanternfish.client.catalogue_finder import find_catalogue
 from lanternfish.client.limits import Limits
-from lanternfish.client.task import TaskContext
+from lanternfish.client.permit import SeedingPermit
+from lanternfish.client.task import ChecksInHome, TaskContext, TransferTask
 from lanternfish.directory import Network, Side
-from lanternfish.host import Host, no_op_callback
+from lanternfish.host import ConditionVariable, Host, no_op_callback
 from lanternfish.library.requests import SeederVisibility
 from lanternfish.library.roles import SeedingRoles
 from lanternfish.manifest import ShareUri
@@ -28,7 +29,7 @@ Points = Mapping[
 class Needs(NamedTuple):
     """What one client asks of the node."""
 
-    limits: Limits
+    limits: Limits  # Only those that it was given. The home's settings supply the others.
     seeds: frozenset[SeederVisibility] = frozenset()
     fetches: bool = False  # Whether any of its tasks needs guards on the download side.
     is_downloading: bool = False
@@ -36,7 +37,7 @@ class Needs(NamedTuple):
 
 
 class SharedNode:
-    """Gives the user's node the union of its clients' sides, and the strictest of their limits."""
+    """Answers every question about the whole home, and gives the user's node what all its clients need."""
 
     def __init__(self, host: Host, keep_circuits_ready_s: float = 0) -> None:
         """Spare circuits are kept for `keep_circuits_ready_s` after a download, for the next one."""
@@ -45,6 +46,10 @@ class SharedNode:
         self.limits = Limits()
         self.on_limits: Callable[[float], object] = no_op_callback  # Called after they have changed.
         self.clients: list[TaskContext] = []
+        self.news = ConditionVariable(host)  # Notified with the news of every client.
+        self.checks = ChecksInHome(host)
+        self.stored_limits = Limits()  # Those in the home's settings.
+        self._permits: dict[object, SeedingPermit] = {}
         self._roles: list[SeedingRoles] = []
         self._needs: dict[object, Needs] = {}  # Those of the clients that are online.
         self._inherited: list[Points] = []
@@ -59,15 +64,27 @@ class SharedNode:
 
     def status(self, now: float) -> dict[str, Any]:
         status: dict[str, Any] = self.user.status(now) if self.user else {"role": "user"}
-        for client in self.clients:
-            for task in filter(None, map(client.transfers.get, client.choices.publications())):
-                status["mirrors"] = task.extra_summary().get("mirrors") or status.get("mirrors")
+        for task in self.publications():
+            status["mirrors"] = task.extra_summary().get("mirrors") or status.get("mirrors")
         return status
+
+    def transfers(self) -> Iterator[TransferTask]:
+        """Yields the transfers of the daemon, if it is running, and of every command and program."""
+        for client in self.clients:
+            yield from client.transfers.values()
+
+    def publications(self) -> list[TransferTask]:
+        tasks = (one.transfers.get(id) for one in self.clients for id in one.choices.publications())
+        return [task for task in tasks if task]
+
+    def may_seed(self, now: float) -> bool:
+        return all(permit.stands(now) for permit in self._permits.values())
 
     def start(self, network: Network, now: float) -> UserNode:
         if not self.user:
             self.user = UserNode(self.host, network, now, self.viewed_pieces)
             self.user.keep_guards_only_for([], now)
+            self.user.seed_only_while(self.may_seed)
             self.user.find_catalogue = lambda uri, done: find_catalogue(
                 self.host, [one.library.database for one in self.clients], uri, done
             )
@@ -87,8 +104,9 @@ class SharedNode:
         else:
             self._inherited.append(points)
 
-    def join(self, client: TaskContext) -> None:
+    def join(self, client: TaskContext, permit: SeedingPermit) -> None:
         self.clients.append(client)
+        self._permits[client] = permit
         self._roles.append(client.library.roles)
         client.library.roles.all_in_home = self._roles
 
@@ -97,6 +115,7 @@ class SharedNode:
         self._meet_needs(now)
 
     def withdraw(self, client: object, now: float) -> None:
+        self._permits.pop(client, None)
         if self._needs.pop(client, None):
             self._meet_needs(now)
 
@@ -108,7 +127,8 @@ class SharedNode:
     def _meet_needs(self, now: float) -> None:
         assert self.user
         needs = self._needs.values()
-        if needs and (limits := Limits.strictest([one.limits for one in needs])) != self.limits:
+        each = [one.limits.or_else(self.stored_limits) for one in needs]
+        if needs and (limits := Limits.strictest(each)) != self.limits:
             self.limits = limits
             self.user.set_rate_limits(limits.upload, limits.download)
             self.on_limits(now)

@@ -1,13 +1,14 @@
 """Checks the user's requests against the running tasks, and has the library commit them."""
 
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
+from lanternfish.abandonment import stop_if_abandoned
 from lanternfish.client.publication_line import PublicationLine
-from lanternfish.client.task import TaskContext, TransferTask
+from lanternfish.client.task import RESTRICTIONS_QUEUE, TaskContext, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.host import PathQueue
+from lanternfish.host import PathQueue, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.moves import declare_moves
 from lanternfish.library.validation import absolute_path, refusal_after_withdrawal, with_exact_link
@@ -21,6 +22,7 @@ async def store_requests(
     wanted: Sequence[requests.TransferRequest],
     tasks_by_subject: Mapping[str, Sequence[TransferTask]],
     publications: PublicationLine,
+    on_stored_too_late: Callable[[list[tuple[str, int]]], object],
 ) -> Sequence[tuple[str, int]]:
     """Commits requests together, and returns the id and round of each one's transfer."""
     # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
@@ -44,11 +46,15 @@ async def store_requests(
         own = (one for one in wanted if isinstance(one, requests.RequestWithExclusionRules))
         await store_moves(client, tuple(pair for one in own for pair in one.moved))
     withdrawn = await withdraw_first(client, wanted)
+    queue, require_turn = (queue, no_op_callback) if queue else await publications.take_turn()
+
+    def last_check() -> None:
+        stop_if_abandoned()
+        require_turn()
+
     try:
-        accept = partial(client.library.accept_requests, *wanted)
-        if queue is None:
-            return await publications.commit(lambda check: accept(last_check=check))
-        return await client.host.await_blocking_job(queue, accept)
+        accept = partial(client.library.accept_requests, *wanted, last_check=last_check)
+        return await client.host.await_reading(queue, accept, on_stored_too_late)
     except Refused as refusal:
         client.reconcile_tasks(client.host.now)  # Even a refused request may have withdrawn a file.
         raise refusal_after_withdrawal(refusal, withdrawn) from None
@@ -68,7 +74,7 @@ async def withdraw_first(client: TaskContext, wanted: Sequence[requests.Transfer
     from lanternfish.library.first_withdrawal import withdraw_before_reading
 
     return await client.run_library_transaction(
-        partial(withdraw_before_reading, client.library.database, offers)
+        partial(withdraw_before_reading, client.library.database, offers), RESTRICTIONS_QUEUE
     )
 
 
@@ -93,4 +99,7 @@ async def store_change(client: TaskContext, task: TransferTask, request: request
             client.library.known_files.forget_unlisted(link)
         return round
 
-    return await client.host.await_blocking_job("library", change)
+    # Only the end of a download's pause looks at its folder, whose disk may hang.
+    reads_folder = isinstance(request, requests.ResumeTransfer) and isinstance(task, DownloadTask)
+    queue = PathQueue("validating", task.path) if reads_folder else "library"
+    return await client.host.await_blocking_job(queue, change)

@@ -3,7 +3,9 @@
 import contextlib
 import math
 from abc import ABC, abstractmethod
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
@@ -32,6 +34,8 @@ from lanternfish.swarm.wait import silent_disk_reason
 # After a start, answers wait this long for slow disks. A download that is still unread then shows no total.
 LEDGER_READING_PATIENCE_S = 5.0
 DISK_RETRY_S = 30
+# The job queue on which restrictions are committed and read. Its jobs must touch no disk but the home's.
+RESTRICTIONS_QUEUE = "restrictions"
 
 ResultT = TypeVar("ResultT")
 ClosableT = TypeVar("ClosableT", bound=host.Closable)
@@ -53,6 +57,17 @@ def user_message_for_error(error: Exception) -> str:
     return str(error) if isinstance(error, StoreError | Refused) else describe_unexpected_error(error)
 
 
+class ChecksInHome:
+    """The fixity checks and repairs that are under way, for whichever command."""
+
+    def __init__(self, node_host: Host) -> None:
+        # Each disk has one fixity check at a time, because it is fastest when it is read sequentially.
+        self.turns = defaultdict[str, Semaphore](lambda: Semaphore(node_host, 1))
+        self.repair_turns = defaultdict[str, Semaphore](lambda: Semaphore(node_host, 1))
+        self.paths: set[Path] = set()
+        self.repairing: list[str] = []  # The link of each repair.
+
+
 class TaskContext(Protocol):
     """What every task may use of the `Client` that runs it, which documents each member."""
 
@@ -61,6 +76,8 @@ class TaskContext(Protocol):
     choices: LibrarySnapshot
     gate: Gate
     news: ConditionVariable
+    home_news: ConditionVariable
+    checks: ChecksInHome
     agenda: Agenda["TransferTask"]
     repairing: list[str]
 
@@ -73,11 +90,9 @@ class TaskContext(Protocol):
     @property
     def one_shot_tasks(self) -> Mapping[str, "OneShotTask"]: ...
 
-    @property
-    def fixity_locks(self) -> Mapping[str, Semaphore]: ...
+    def transfers_in_home(self) -> Iterator["TransferTask"]: ...
 
-    @property
-    def repair_locks(self) -> Mapping[str, Semaphore]: ...
+    def publications_in_home(self) -> list["TransferTask"]: ...
 
     def dispatch_event(self, event: Event, tasks: Sequence["Task"]) -> None: ...
 
@@ -301,11 +316,21 @@ class OneShotTask(Task):
         # The side of the network whose guards the task is using, or None if it is not using the network.
         self.side = side
         self.abandoned = False  # Whether the requester has stopped waiting for the result.
-        # If True, an abandoned task stops downloading but otherwise runs to its end, because others need its
-        # result.
+        # If True, an abandoned task stops downloading, and then logs that its repair has failed.
         self.finishes_if_abandoned = False
+        self.is_committing = False
         self._work = work
         self._done = False
+
+    @contextlib.contextmanager
+    def committing(self) -> Iterator[None]:
+        """A caller that stops the task meanwhile waits a moment, in order to hear what it has done."""
+        self.is_committing = True
+        try:
+            yield
+        finally:
+            self.is_committing = False
+            self.client.news.notify()
 
     async def use_download_guards(self) -> None:
         """Turns to the network. Until then, a node that only seeds keeps away from the downloading side."""
@@ -358,6 +383,10 @@ class TransferTask(Task):
         if self.refusal_reason:
             raise self.refusal_for(self.refusal_reason)
         return self.success_event
+
+    async def drop_pending_request(self) -> None:
+        """Gives out nothing new for a request whose caller has gone. What was served before stays."""
+        return
 
     def is_waiting_for_turn(self, round: int) -> bool:
         return any(one.round == round for one in self.transfer.waiting)

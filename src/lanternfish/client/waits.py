@@ -48,6 +48,8 @@ class Waits:
             return wait
         if self._stages.get(task) == "update":
             return WaitingEvent("update", "a new edition is about to replace it", None, task.link)
+        if self._stages.get(task) != "queue":  # It is about to start.
+            return None
         checks = "other saved downloads are being checked first"
         return WaitingEvent(
             "queue",

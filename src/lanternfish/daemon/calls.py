@@ -123,7 +123,7 @@ class Calls:
         stream = await self._api.open(asked.request)
         stream.resumption = replace(asked, request=stream.resumption)
         if asked.patience is not None:
-            self._host.spawn(give_up_after(asked.patience))
+            stream.watch(give_up_after(asked.patience))
         return stream
 
     async def _start_transfer(self, asked: AwaitTransfer) -> RequestStream:
@@ -158,15 +158,35 @@ class _SameSubject:
             self._starting += 1
         try:
             try:
-                task, round = await self._client.add_transfer(asked.request)
+                [(task, round)] = await self._client.add_transfers(
+                    asked.request, on_stored_too_late=self._end_unwanted
+                )
             finally:
                 self._starting -= 1
         except Exception:
             await self.tidy()
             raise
+        except BaseException:
+            self._end_unwanted([])
+            raise
         call = self._follow(task, round, asked)
-        await self.tidy()
+        try:
+            await self.tidy()
+        except BaseException:
+            call.close(self._client.host.now)
+            self._calls.remove(call)
+            self._end_unwanted([])
+            raise
         return call
+
+    def _end_unwanted(self, stored: list[tuple[str, int]]) -> None:
+        """Tidies up after a call that was interrupted before it had a stream."""
+        client = self._client
+        if stored:
+            client.reconcile_tasks(client.host.now)
+        self.tasks |= {client.transfers[id]: None for id, _ in stored if id in client.transfers}
+        if self.tasks:
+            client.host.supervise(self.tidy)
 
     def _follow(self, task: TransferTask, round: int, asked: AwaitTransfer) -> "_CallStream":
         self.tasks[task] = None
@@ -188,6 +208,8 @@ class _SameSubject:
                     if not (awaited or task.id in self.seeding):
                         del self.tasks[task]
                         await self._client.change_transfer(requests.RemoveTransfer(task.id))
+                    elif not awaited:
+                        await task.drop_pending_request()
 
 
 class _CallStream(RequestStream):
@@ -198,18 +220,13 @@ class _CallStream(RequestStream):
         self.resumption = replace(asked, accepted_as=(task.id, round))
         self._seeds = requests.seeder_visibility_of(asked.request)
         self._subject = subject
-        patience = asked.patience
-        self._watcher = None if patience is None else client.host.spawn(self._give_up_after(patience))
+        if asked.patience is not None:
+            self.watch(self._give_up_after(asked.patience))
 
     def take_lines(self) -> list[Line]:
         if OVER in (lines := super().take_lines()) and self._seeds:
             self._subject.seeding[self.task.id] = True
         return lines
-
-    def close(self, now: float) -> None:
-        if self._watcher:
-            self._watcher.cancel(now)
-        super().close(now)
 
     async def finish(self) -> str | None:
         notice = self.task.resume_data.notice  # Files may have been set aside although the call has failed.

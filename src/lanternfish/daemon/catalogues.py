@@ -120,7 +120,7 @@ class CatalogueService:
         self._outlines: dict[str, _Outline] = {}  # By link, in the order of the index's catalogues.
         self._index: SearchIndex | None = SearchIndex([])  # None if it could not be written.
         self.start_updates([])
-        client.host.spawn(self._keep_indexed())
+        client.host.supervise(self._keep_indexed)
 
     async def describe_subscriptions(self) -> Sequence[dict[str, Any]]:
         # Take the list of unfinished updates before reading the database. An update that has already finished

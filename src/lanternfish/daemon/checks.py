@@ -72,7 +72,7 @@ class FixityScheduler:
         # The paths whose requested check was ended by a restart, and so has lost any confirmation.
         self._interrupted = {path for path, one in client.choices.schedules.items() if one.at_once}
         client.listeners.append(self._on_event)
-        client.host.spawn(self._run())
+        client.host.supervise(self._run)
 
     async def schedule(self, request: ScheduleFixityChecks) -> None:
         """Stores a request to check some paths, either once or on a schedule.
@@ -236,6 +236,7 @@ class FixityScheduler:
         # The home keeps copies of the entries in its other logs, so it can do without one that hangs.
         recall = partial(_recall_results, client.library.home, await answering_logs(host, logs))
         self._results = await host.await_blocking_job("fixity logs", recall) | self._results
+        self._turns.clear()
         with TaskGroup(host) as turns:
             while True:
                 await self._start_next_turn(turns)

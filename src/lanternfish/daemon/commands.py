@@ -70,13 +70,9 @@ class _CommandStream(EventStream):
         super().__init__(client, tasks[0])
         self.resumption, self._is_over = accepted, False
         known = ((*client.latest_events(task, client.host.now), task.success_event) for task in tasks)
-        self._backlog += dict.fromkeys(event for events in known for event in events if event)
-        self._watchers = [client.host.spawn(watch()) for watch in (self._note_success, self._note_end)]
-
-    def close(self, now: float) -> None:
-        super().close(now)
-        for watcher in self._watchers:
-            watcher.cancel(now)
+        self._backlog += {repr(event): event for events in known for event in events if event}.values()
+        self.watch(self._note_success())
+        self.watch(self._note_end())
 
     def end_with(self, refusal: Refused) -> None:
         """A command that is stopped while it seeds has done what was asked, unless it is repairing files."""

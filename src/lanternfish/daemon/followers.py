@@ -2,13 +2,15 @@
 
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from typing import Any
 
+from lanternfish import host
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, WaitingEvent, event_to_json
 from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.library.requests import PublishCatalogueRequest, Request, ShareRequest
+from lanternfish.runtime.control_socket import refusal_of
 from lanternfish.runtime.errors import Refused
 
 # The most events buffered for a caller that is not reading. Beyond this, the oldest are dropped. Every
@@ -31,7 +33,18 @@ class EventStream(ABC):
         self._client = client
         self._backlog: deque[Event] = deque(maxlen=MAX_BUFFERED_EVENTS)
         self._early_ending: list[Line] = []
+        self._watchers: list[host.Task] = []
         client.listeners.append(self._on_event)
+
+    def watch(self, watcher: Coroutine[Any, Any, object]) -> None:
+        """Runs a coroutine until the stream is closed. If it fails, so does the request."""
+
+        def end(_: object, error: Exception | None) -> None:
+            if error:
+                self._early_ending = [refusal_of(error)]
+                self._client.news.notify()
+
+        self._watchers.append(self._client.host.spawn(watcher, end))
 
     async def wait_for_events(self, pause_s: float = 0) -> list[Line]:
         """Waits for events until the next heartbeat is due, and returns those that arrived.
@@ -64,6 +77,8 @@ class EventStream(ABC):
 
     def close(self, now: float) -> None:
         self._client.listeners.remove(self._on_event)
+        for watcher in self._watchers:
+            watcher.cancel(now)
 
     def _ending(self) -> list[Line]:
         return self._early_ending or self._result()

@@ -99,6 +99,8 @@ class HomeNode:
 
     def close(self) -> None:
         """Stops, and gives up the node if it runs here. Raises any error that has ended its event loop."""
+        if os.getpid() != self._terms.pid:
+            return
         self._stopped_at = min(self._stopped_at, monotonic())
         try:
             with contextlib.suppress(Refused, OSError):
@@ -131,7 +133,8 @@ class HomeNode:
 
     def finish(self, name: str) -> None:
         """Ends a request without waiting. Even the garbage collector may call this."""
-        self._post({"op": "finish", "stream": name})
+        with contextlib.suppress(Refused):
+            self._post({"op": "finish", "stream": name})
 
     def run_one_shot(self, request: Request, *, waits: bool = True) -> Generator[Event, None, None]:
         """Runs a request and yields its events. `waits` is for a daemon, which may be away."""
@@ -189,6 +192,8 @@ class HomeNode:
                 yield event_from_json(line)
 
     def _post(self, message: Message) -> "tuple[int, SimpleQueue[Message]]":
+        if os.getpid() != self._terms.pid:  # The session's thread has stayed behind.
+            raise Refused("This Lanternfish belongs to the parent process. Open another after the fork.")
         message["id"], replies = next(self._ids), SimpleQueue[Message]()
         with self._lock:
             self._unanswered[message["id"]] = message, replies

@@ -29,11 +29,18 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 
+def _log_failed_service(error: Exception) -> None:
+    """Logs are kept for a long time, so this names no path."""
+    cause = error.strerror if isinstance(error, OSError) else type(error).__name__
+    log.warning("Some work in the background has failed (%s), and will begin again.", cause)
+
+
 class NodeRunner:
     """Connects clients to one node, its event loop, its traffic meter and the socket of its sessions."""
 
     def __init__(self, home: Home, driver: EventLoopDriver, keep_circuits_ready_s: float = 0) -> None:
         self.home, self.driver = home, driver
+        driver.host.on_failed_service = _log_failed_service
         self.node = SharedNode(driver.host, keep_circuits_ready_s)
         self.node.on_limits = self._follow_limits
         self.meter: TrafficMeter | None = None
@@ -124,12 +131,18 @@ class NodeRunner:
         """
 
         def begin(now: float) -> None:
-            if not self._is_stopping:
-                begun.append(Session(self, library, terms, send))
+            try:
+                if not self._is_stopping:
+                    begun.append(Session(self, library, terms, send))
+            except Exception as error:
+                send(refusal_of(error))
 
         def take(message: Envelope | None, now: float) -> None:
             for session in () if self._is_stopping else begun:
-                session.take(message, now)
+                try:
+                    session.take(message, now)
+                except Exception as error:
+                    send(refusal_of(error))
 
         library, begun = Library(self.home, can_ask=terms.can_ask), list[Session]()
         terms.restore(library)

@@ -40,6 +40,7 @@ CLOSED_MESSAGE = "This Lanternfish has been closed."
 PROGRAM = "python"  # The `command` of a program's session.
 # These count their traffic only if there is a monthly limit, because counting costs a disk write at start-up.
 COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping", PROGRAM)
+COMMIT_PATIENCE_S = 1.5  # A session that is stopped waits this long to report what it is committing.
 MEMORY_DELAY_S = 0.05  # The changes of a session's transfers are gathered for this long.
 
 
@@ -108,12 +109,15 @@ class Session:
         runner.add(client)
         runner.node.inherit(terms.memory.get("points", {}), runner.driver.now())
         origins_in(library.home).update(terms.memory.get("origins", {}))
-        self._background = self._host.spawn(self._restore_and_keep_told())
+        client.on_failure = self.fail
+        self._background = self._host.spawn(self._restore_and_keep_told(), self._on_background_end)
 
     def take(self, message: Envelope | None, now: float) -> None:
         self._host.now = now
         if message is None:
             self._close(now)
+        elif message.op == "stop" and self._is_committing():
+            self._host.spawn(self._stop_after_commits(), self._on_background_end)
         elif message.op == "stop":
             self.stop(now)
         elif message.op == "cancel":
@@ -133,6 +137,23 @@ class Session:
             self._reply(id, None, Refused(CLOSED_MESSAGE, "stopped"))
         self.client.stop(now)
         self.client.news.notify()
+
+    def fail(self, error: Exception) -> None:
+        """Ends this session with an error. The node and its other sessions go on."""
+        self._send(refusal_of(error))
+        self._cancel_work()
+        self.stop(self._host.now)
+
+    def _on_background_end(self, _: object, error: Exception | None) -> None:
+        if error:
+            self.fail(error)
+
+    def _is_committing(self) -> bool:
+        return any(one.is_committing for one in self.client.one_shot_tasks.values())
+
+    async def _stop_after_commits(self) -> None:
+        await self.client.news.wait_until(lambda: not self._is_committing(), COMMIT_PATIENCE_S)
+        self.stop(self._host.now)
 
     def hand_over(self) -> None:
         """Tells the caller its memory for the last time. Unanswered messages go to the next node."""
@@ -176,20 +197,15 @@ class Session:
 
     async def _restore_and_keep_told(self) -> None:
         client, memory = self.client, self.terms.memory
-        try:
-            # A program's first call then finds the list of relays already there.
-            if client.transfers or self._calls:
-                client.go_online()
-        except (Refused, OSError) as error:
-            self._send(refusal_of(error))
-            return
+        if client.transfers or self._calls:  # A program's first call then finds the list of relays there.
+            client.go_online()
         if self._calls:
             self._calls.restore(memory.get("seeding", ()))
         for name, request in memory.get("streams", {}).items():
             try:
                 await self._open(name, request)
-            except Refused as refusal:
-                self._streams[name] = refusal
+            except Exception as error:
+                self._streams[name] = Refused.from_json(refusal_of(error))
         if self._calls:
             await self._calls.end_abandoned()
         self._is_restored = True

@@ -42,7 +42,8 @@ class Task:
     ) -> None:
         """Schedules the coroutine, and calls `on_end` when it finishes unless the task was cancelled.
 
-        Without `on_end`, an exception from the coroutine is treated as a bug and stops the node.
+        Without `on_end`, an exception from the coroutine is treated as a bug and stops the node. That is only
+        for protocol code. Anything above it passes its failure to a request, or uses `Host.supervise`.
         """
         self.ended = False
         self.awaited_queue: str | None = None  # The queue of the blocking job that it is waiting for.
@@ -106,14 +107,18 @@ class Task:
 class ConditionVariable:
     """A condition variable for coroutines. Code that may have changed the condition calls `notify`."""
 
-    def __init__(self, host: "Host") -> None:
+    def __init__(self, host: "Host", wider: "ConditionVariable | None" = None) -> None:
+        """Whoever waits for the `wider` one is notified too."""
         self._host = host
+        self._wider = wider
         self._waiting: dict[Task, None] = {}
 
     def notify(self, *_: object) -> None:
         """Wakes all waiting tasks. Arguments are ignored, so that this method can serve as any callback."""
         for task in self._waiting:
             task.wake()
+        if self._wider:
+            self._wider.notify()
 
     async def wait(self) -> None:
         """Waits for the next notification. Spurious wake-ups are possible."""

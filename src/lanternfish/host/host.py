@@ -8,6 +8,7 @@ from functools import partial
 from random import Random
 from typing import Any, NoReturn, Protocol, TypeVar
 
+from lanternfish.abandonment import run_until_abandoned
 from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_until
 from lanternfish.host.segments import HostSegments
 from lanternfish.host.streams import HostStreams
@@ -20,6 +21,7 @@ ResultT = TypeVar("ResultT")
 MAX_SLOW_TURNS = 64  # This many slow iterations of the event loop are remembered.
 Event = dict[str, Any]
 SECRET_SIZE = 32
+SERVICE_RESTART_PAUSE_S = 10.0
 
 # The saved value for which the driver reserves disk space, because a node must never go back to an older
 # consensus. If it was ever saved there, the next start finds that copy, newer or older, under the second key.
@@ -36,6 +38,11 @@ REPLAY_PAGE_KEY_PREFIX, MAX_REPLAY_PAGES_BYTES = "replays-", 540_000
 
 def no_op_callback(*_: object) -> None:
     """A callback that does nothing. Assigning it over another callback releases that callback's owner."""
+
+
+def _raise_unless_from_disk(error: Exception) -> None:
+    if not isinstance(error, OSError):
+        raise error
 
 
 class Closable(Protocol):
@@ -130,6 +137,8 @@ class Host:
         self.note_former_guard: Callable[[bytes], object] = no_op_callback
         # Whether this is not the home's node, and so may neither draw a guard nor show itself to a new one.
         self.is_onlooker = False
+        # Is told why a supervised service has failed. In the simulator, a bug must fail the test.
+        self.on_failed_service: Callable[[Exception], object] = _raise_unless_from_disk
         self._memory = dict(memory or {})
 
     def cancel_unstarted_tasks(self) -> None:
@@ -178,6 +187,20 @@ class Host:
 
     def spawn(self, coroutine: Coroutine[Any, Any, Any], on_end: TaskDoneCallback | None = None) -> Task:
         return Task(self, coroutine, on_end)
+
+    def supervise(self, service: Callable[[], Awaitable[object]]) -> Task:
+        """Runs background work that no request owns. If it fails, it begins again after a pause."""
+
+        async def run() -> None:
+            while True:
+                try:
+                    await service()
+                    return
+                except Exception as error:
+                    self.on_failed_service(error)
+                await self.sleep(SERVICE_RESTART_PAUSE_S)
+
+        return self.spawn(run())
 
     def current_task(self) -> Task:
         assert self.task, "only a coroutine can wait"
@@ -231,6 +254,18 @@ class Host:
         """
         return await self._await_job(queue, work, undo, suspend_task_until)
 
+    async def await_reading(
+        self,
+        queue: str,
+        work: Callable[[], ResultT],
+        on_late_result: Callable[[ResultT], object] = no_op_callback,
+    ) -> ResultT:
+        """Awaits work that may be dropped at any point. Once cancelled, it ends at `stop_if_abandoned`.
+
+        If it succeeds all the same, `on_late_result` receives the result, on the event loop.
+        """
+        return await self._await_job(queue, work, no_op_callback, suspend_task_until, on_late_result)
+
     async def await_job_unless_silent(self, queue: str, work: Callable[[], ResultT]) -> ResultT:
         """Awaits work that the caller can do without. Raises SilentDiskError if its queue stops moving."""
 
@@ -263,6 +298,7 @@ class Host:
         work: Callable[[], ResultT],
         undo: Callable[[ResultT], object],
         wait: Callable[[], Awaitable[None]],
+        on_late_reading: Callable[[ResultT], object] | None = None,
     ) -> ResultT:
         task = self.current_task()
         results: list[ResultT] = []
@@ -273,14 +309,25 @@ class Host:
             endings.append(error)
             task.wake()
 
-        self.run(queue, lambda: None if abandoned else results.append(work()), end, end)
+        def perform() -> None:
+            if on_late_reading and not abandoned:
+                run_until_abandoned(lambda: results.append(work()), lambda: abandoned)
+            elif not abandoned:
+                results.append(work())
+
+        def end_late(_: object, now: float) -> None:
+            if on_late_reading and results:
+                self.now = now
+                on_late_reading(results[0])
+
+        self.run(queue, perform, end, end)
         task.awaited_queue = queue
         try:
             while not endings:
                 await wait()
         except BaseException:
             abandoned = True
-            self.run(queue, lambda: results and undo(results[0]), no_op_callback, no_op_callback)
+            self.run(queue, lambda: results and undo(results[0]), end_late, no_op_callback)
             raise
         finally:
             task.awaited_queue = None

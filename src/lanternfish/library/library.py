@@ -122,7 +122,6 @@ class Library:
         # Each log's entries are numbered and written under its own lock, so that they stay in order.
         self.locks_by_log: defaultdict[Path, threading.RLock] = defaultdict(threading.RLock)
         self.logs_of_daemon: list[Path] | None = None  # Kept by `logs_of_home`.
-        self.paths_being_checked: set[Path] = set()  # Only the event loop uses this.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or can_ask
         self.waits_for_destinations = for_daemon  # Otherwise a download fails if its folder is in use.

@@ -276,6 +276,10 @@ class UserNode:
             self._preemptive_circuits = None
             self._idle_pools.close(now)
 
+    def seed_only_while(self, is_permitted: Callable[[float], bool]) -> None:
+        """Puts every seeding under one more condition, whoever starts it."""
+        self._seeder.is_permitted = is_permitted
+
     def set_rate_limits(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
         self._throttle.rate = download

@@ -40,6 +40,7 @@ if TYPE_CHECKING:
 ResultT = TypeVar("ResultT")
 
 SAVE_RETRY_AFTER_S = 30
+THREAD_RETRY_AFTER_S = 0.5
 # Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
 # relays expire the circuits anyway.
 SHUTDOWN_DELAY_S = 0.05
@@ -75,6 +76,7 @@ class EventLoopDriver:
         self._wakeup_writer.setblocking(False)
         self._turns = Turns(self.host, udp, self.pauses, self._posted, self._flush_host, monotonic, sleep)
         self._stop_timer = self.host.timer(self._turns.halt)
+        self._thread_timer = self.host.timer(self._start_threads)
         self._gc_timer = self.host.timer(self._collect_garbage)
         if udp.allows_streams:
             self.host.streams.start_dialler = self._start_dialler
@@ -209,6 +211,12 @@ class EventLoopDriver:
         for job in self.host.jobs:
             self._workers.submit(job)
         self.host.jobs.clear()
+        if self._workers.unstarted:
+            self._thread_timer.set_no_later_than(self.now() + THREAD_RETRY_AFTER_S)
+
+    def _start_threads(self, now: float) -> None:
+        self._workers.start_threads()
+        self._start_jobs()
 
     def _save(self, now: float) -> None:
         if not self._saving:

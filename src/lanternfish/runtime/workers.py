@@ -1,8 +1,10 @@
 """Runs blocking jobs on threads. Each job queue has its own thread, so a slow disk delays only one queue."""
 
+import contextlib
 import sys
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from queue import Empty, SimpleQueue
@@ -28,6 +30,7 @@ class WorkerThreads:
         """`post` must schedule the callback that it is given on the event loop."""
         self._post: Callable[[LoopCallback], object] = post
         self._queues: dict[str, SimpleQueue[BlockingJob]] = {}
+        self.unstarted = deque[str]()
         self._running: dict[str, int] = {}  # The thread of each queue whose job is running.
         self._delivering: set[str] = set()  # The queues whose threads still hold a job that has ended.
         self._lock = threading.Lock()
@@ -36,13 +39,21 @@ class WorkerThreads:
 
     def submit(self, job: BlockingJob) -> None:
         with self._lock:
-            queue = self._queues.get(job.queue)
-            if queue is None:
+            if (queue := self._queues.get(job.queue)) is None:
                 queue = self._queues[job.queue] = SimpleQueue()
+                self.unstarted.append(job.queue)
+            queue.put(job)
+        self.start_threads()
+
+    def start_threads(self) -> None:
+        """Gives each new queue its thread. Those for which the system has none stay `unstarted`."""
+        with contextlib.suppress(RuntimeError):
+            while self.unstarted:
                 # Workers are daemon threads, which do not delay the program's exit. Every job is safe to
                 # interrupt, because it must also survive a power cut.
-                threading.Thread(target=self._serve, args=(job.queue, queue), daemon=True).start()
-            queue.put(job)
+                name = self.unstarted[0]
+                threading.Thread(target=self._serve, args=(name, self._queues[name]), daemon=True).start()
+                self.unstarted.popleft()
 
     def close(self) -> None:
         """Lets go of the event loop. Only a job that has yet to end can keep it in memory afterwards."""
@@ -62,8 +73,8 @@ class WorkerThreads:
         return object()
 
     def _serve(self, name: str, queue: SimpleQueue[BlockingJob]) -> None:
-        idle_s = 0 if isinstance(name, OneOffQueue) else WORKER_IDLE_TIMEOUT_S
         while True:
+            idle_s = 0 if isinstance(name, OneOffQueue) else WORKER_IDLE_TIMEOUT_S
             try:
                 self._run(queue.get(timeout=idle_s))
                 self._delivering.discard(name)

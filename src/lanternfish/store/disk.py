@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from lanternfish import system
+from lanternfish.abandonment import stop_if_abandoned
 from lanternfish.manifest import Manifest
 
 
@@ -209,6 +210,7 @@ class LocalDisk:
         return system.inode_generation(path)
 
     def list_folder(self, folder: Path) -> list[str]:
+        stop_if_abandoned()
         return sorted(os.listdir(system.to_long_path_form(folder)))
 
     def examine(self, folder: Path, names: Iterable[str]) -> Iterator[tuple[str, FileStat, tuple[int, int]]]:

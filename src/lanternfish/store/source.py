@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Protocol
 
 from lanternfish import system
+from lanternfish.abandonment import stop_if_abandoned
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store.disk import Disk, EntryKind, LocalDisk
 from lanternfish.store.hashers import HASHERS
@@ -91,13 +92,16 @@ def read_or_empty_if_damaged(
 
 def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
     """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
+    stop_if_abandoned()
     if size <= PIECE_SIZE:
         return merkle.hash_piece(read_exactly(disk, path, 0, size), size) if size else b""
 
     def read(at: int) -> bytes:
+        stop_if_abandoned()
         return read_exactly(disk, path, at, min(PIECE_SIZE, size - at))
 
     def read_into(at: int, buffer: memoryview) -> bool:
+        stop_if_abandoned()
         return isinstance(disk, LocalDisk) and system.fill_from_file(path, at, buffer)
 
     return HASHERS.hash_file(read, read_into, size)

@@ -304,6 +304,7 @@ def lock_file(path: Path) -> Callable[[], None]:
     with contextlib.ExitStack() as held:
         file = held.enter_context(open(path, "ab"))
         give_to_owner_of(path.parent, path)
+        held.callback(keep_from_children(file.fileno()))
         _lock_exclusively(file.fileno(), path)
         return held.pop_all().close
 
@@ -365,6 +366,7 @@ def mark_path(path: Path, name: bytes) -> Callable[[], None]:
     """
     with contextlib.suppress(OSError), contextlib.ExitStack() as held:
         descriptor = held.enter_context(_opened(path, os.O_RDONLY | os.O_NONBLOCK))
+        held.callback(keep_from_children(descriptor))
         _lock_byte(descriptor, _F_OFD_SETLK, fcntl.F_RDLCK, _offset_for(name))
         return held.pop_all().close
     return lambda: None

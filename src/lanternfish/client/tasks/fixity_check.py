@@ -106,6 +106,7 @@ class FixityCheck:
         """`logs` is the result of `logs_of_home`, for a caller that checks many paths."""
         self.options = options
         self.to_repair: list[Restoration] = []
+        self.is_repair_due = False  # From the entry that finds damage, until the one for its repair.
         # A repair that has waited in vain for a seeder has done all that it can, unlike any other failure.
         self.has_waited_in_vain = False
         self._library = library
@@ -134,11 +135,22 @@ class FixityCheck:
         self._attempts: list[CollectionRepair] = []
         self._repaired: set[FileVersion] = set()
         self._premise: tuple[Inventory, str | None]  # The inventory and the download on which a repair rests.
+        self._stored: StoredInventory
+        self._findings: dict[str, Any]
+        self._unchanging = contextlib.ExitStack()  # Holds the files in place, until an acceptance is stored.
         self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
         self._kept: Path | None = None
         self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
 
     def verify_and_log(self) -> FixityLogEntry:
+        try:
+            self.verify()
+            return self.commit_and_log()
+        finally:
+            self._unchanging.close()
+
+    def verify(self) -> None:
+        """Reads the files. It records no verdict and accepts nothing, so it may be dropped at any point."""
         path, options = self._path, self.options
         follow_places(self._library.database, [str(path)])
         root = LOCAL_DISK.resolve(path)
@@ -156,19 +168,19 @@ class FixityCheck:
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
         latest = None if is_outdated else shared
         # Accepting takes the lock, so that a repair either sees the new inventory or has already finished.
-        with locked_for_change(path) if options.accept else contextlib.nullcontext():
-            stored = self._load_inventory()
-            self.holding, inventory = load_expected_collection(
-                path,
-                stored.inventory,
-                self._cache,
-                accept=options.accept,
-                may_be_empty=bool(options.only) and not options.accept,
-                rules=rules,
-                before_accepting=self._before_accepting,
-                before_first_record=self._refuse_to_record_corruption,
-            )
-            self._store_inventory(stored, inventory)
+        if options.accept:
+            self._unchanging.enter_context(locked_for_change(path))
+        self._stored = stored = self._load_inventory()
+        self.holding, inventory = load_expected_collection(
+            path,
+            stored.inventory,
+            self._cache,
+            accept=options.accept,
+            may_be_empty=bool(options.only) and not options.accept,
+            rules=rules,
+            before_accepting=self._before_accepting,
+            before_first_record=self._refuse_to_record_corruption,
+        )
         self._premise = inventory, _link_of(saved)
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
         # call them intact.
@@ -208,41 +220,59 @@ class FixityCheck:
         manifest, files = self.holding.manifest, self.holding.files
         if not (is_damaged or self.holding.downloaded):  # An earlier release may have recorded a corrupt bag.
             require_valid_bags(self.holding.path, manifest, self._cache)
-        return self._record(
-            "checked",
-            intact=False if is_damaged or self._unconfirmed else compared or None,
-            first=first,
-            file_count=len(files),
-            bytes=sum(manifest.files[file].size for file in files),
-            damaged=self._names(findings.damaged + self._superseded) + self._uncovered + self._forgotten,
-            missing=self._names(findings.missing),
-            added=own,
+        self._accepted = sorted({*self._accepted, *(name or inventory.name for name in inventory.unlogged)})
+        self._findings = {
+            "intact": False if is_damaged or self._unconfirmed else compared or None,
+            "first": first,
+            "file_count": len(files),
+            "bytes": sum(manifest.files[file].size for file in files),
+            "damaged": self._names(findings.damaged + self._superseded) + self._uncovered + self._forgotten,
+            "missing": self._names(findings.missing),
+            "added": own,
             **({"unconfirmed": self._names(self._unconfirmed)} if self._unconfirmed else {}),
             **({"accepted": self._accepted} if options.accept or self._accepted else {}),
             **({"plan": self._plan.to_json()} if self._plan.files else {}),
-            is_unfinished=bool(self.to_repair),
-            left_out=len(findings.added) - len(own),
-            part=self._part(),
-        )
+            "left_out": len(findings.added) - len(own),
+            "part": self._part(),
+        }
+
+    def commit_and_log(self) -> FixityLogEntry:
+        """Stores what `verify` has found. The inventory names what it has accepted until a log does."""
+        with self._unchanging:
+            self._store_inventory(unlogged=tuple(self._accepted), is_accepting=self.options.accept)
+        entry = self._record("checked", is_unfinished=bool(self.to_repair), **self._findings)
+        if self._accepted:
+            self._store_inventory()
+        self.is_repair_due = bool(self.to_repair)
+        return entry
+
+    def close(self) -> None:
+        """Releases all that the check holds, at whatever step it has ended."""
+        self._unchanging.close()
+        self._end_consent()
 
     def _load_inventory(self) -> StoredInventory:
         database, path = self._library.database, self._path
         names = str(LOCAL_DISK.resolve(path)), str(as_spelled_on_disk(path)), str(path)
         return load_inventory(database, database.read_snapshot(), *names)
 
-    def _store_inventory(self, stored: StoredInventory, inventory: Inventory) -> None:
+    def _store_inventory(self, *, unlogged: tuple[str, ...] = (), is_accepting: bool = False) -> None:
         """A plain download needs none, since its own record lists its files."""
-        self._accepted = sorted({*self._accepted, *(name or inventory.name for name in inventory.unlogged)})
-        new, database = structs.replace(inventory, unlogged=()), self._library.database
+        stored, database = self._stored, self._library.database
+        new = structs.replace(self._premise[0], unlogged=unlogged)
         if (stored.digest and new == stored.inventory) or (self.holding.downloaded and not stored.inventory):
             return
         try:
             with database.transaction() as draft:
-                if not store_inventory(database, draft, stored, new) and self.options.accept:
+                if store_inventory(database, draft, stored, new):
+                    self._stored = stored._replace(
+                        digest=draft.record_at(stored.root).inventory, inventory=new
+                    )
+                elif is_accepting:
                     raise StoreError("the folder was shared meanwhile, so nothing was accepted; verify again")
         except OSError:
             # A full home stops only a check that has hashes to record.
-            if self.options.accept or not stored.inventory:
+            if is_accepting or not stored.inventory:
                 raise
 
     def _matching(self, names: Iterable[str], findings: FixityResult) -> list[int]:
@@ -436,7 +466,8 @@ class FixityCheck:
 
     def log_repair(self) -> FixityLogEntry | None:
         """Logs the files that have been repaired, if there are any."""
-        if not self._repaired:
+        is_due, self.is_repair_due = self.is_repair_due, False
+        if not (is_due and self._repaired):
             return None
         for attempt in self._attempts if self.is_repaired else ():
             attempt.discard_scratch()
@@ -507,7 +538,7 @@ class FixityCheck:
         return self._record("failed", message=message, changed=left)
 
     def log_failure(self, error: Exception) -> FixityLogEntry:
-        self._end_consent()
+        self.close()
         is_unfinished = not self.has_waited_in_vain
         return self._record("failed", is_unfinished=is_unfinished, message=user_message_for_error(error))
 

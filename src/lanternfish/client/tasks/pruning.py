@@ -11,7 +11,9 @@ from lanternfish.archive.pruning import Pruning
 from lanternfish.client.task import TaskContext, user_message_for_error
 from lanternfish.client.tasks.mirrored_copy import home_mark, job_queue_of
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
+from lanternfish.library.records import Transfer
 from lanternfish.library.requests import PruneMirror
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.library.validation import absolute_path, normalise_catalogue_link
@@ -56,6 +58,8 @@ async def prune(client: TaskContext, request: PruneMirror) -> dict[str, Any]:
     try:
         current = await job(CATALOGUE_JOB_QUEUE, current_links)
         spared = {*await shared_among(client, folder, await job(job_queue_of(folder), find_copies))}
+        if request.confirm is None:
+            return await client.host.await_reading(f"pruning {folder}", work)
         return await job(f"pruning {folder}", work)
     except StoreError as error:
         raise Refused(user_message_for_error(error)) from None
@@ -64,9 +68,11 @@ async def prune(client: TaskContext, request: PruneMirror) -> dict[str, Any]:
 async def shared_among(client: TaskContext, folder: Path, uris: Iterable[ShareUri]) -> list[ShareUri]:
     """Returns the collections whose copies in a real folder overlap a path that the home shares or publishes.
 
-    That includes the transfers of a daemon that has stopped. If those cannot be read, it returns all.
+    That covers every running command and program, and a daemon even if it has stopped. If the daemon's
+    transfers cannot be read, it returns all.
     """
-    library, choices, roots = client.library, client.choices, set[Path]()
+    library, roots = client.library, set[Path]()
+    transfers: list[tuple[LibrarySnapshot, Transfer]] = []
     if not library.database.for_daemon and library.database.path.exists():
         onlooker = partial(Database, library.home, for_daemon=True, is_onlooker=True)
         try:
@@ -75,7 +81,9 @@ async def shared_among(client: TaskContext, folder: Path, uris: Iterable[ShareUr
             )
         except (OSError, Refused):
             return [*uris]
-    for transfer in choices.transfers.values():
+        transfers += ((choices, one) for one in choices.transfers.values())
+    transfers += ((task.client.choices, task.transfer) for task in client.transfers_in_home())
+    for choices, transfer in transfers:
         roots.update(map(Path, transfer.roots.values()))
         roots.update(Path(root) for root, _ in choices.current_paths_and_links(transfer))
     around = {parent for root in roots for parent in root.parents}

@@ -121,11 +121,11 @@ class SeedingTask(TransferTask):
             # Each disk has one job queue for hashing, because it is fastest when it is read sequentially.
             queue = PathQueue("hashing", path, await find_disk(host, Path(transfer.roots[path])))
             # The owner may have deleted or changed some of the files to make room.
-            if path in readings and await host.await_blocking_job(queue, readings[path].is_current):
+            if path in readings and await host.await_reading(queue, readings[path].is_current):
                 continue
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
-            readings[path] = await host.await_blocking_job(queue, reading)
+            readings[path] = await host.await_reading(queue, reading)
         with self.client.seeds.issuing(one.shared_path for one in readings.values() if not one.kept):
             warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
@@ -140,7 +140,7 @@ class SeedingTask(TransferTask):
         queue = PathQueue("hashing", root, await find_disk(self.host, Path(root)))
         while notice := damage.notice:
             await self.host.sleep(SHARED_FILE_CHECK_INTERVAL_S)
-            await self.host.await_blocking_job(queue, damage.forget_repaired_files)
+            await self.host.await_reading(queue, damage.forget_repaired_files)
             if damage.notice != notice:
                 self.news.notify()
 
@@ -171,6 +171,11 @@ class SeedingTask(TransferTask):
             await self.host.sleep(DISK_RETRY_S)
         except links.ScanSupersededError:
             await self.client.run_library_transaction(library.database.read_snapshot)
+
+    async def drop_pending_request(self) -> None:
+        if self.transfer.has_pending_request:
+            self.stop(self.host.now)
+            await self._record_refusal("it was interrupted")
 
     async def _report_seed_changes(self) -> None:
         """Reports an event for each change in the state of the task's seeds, until the task is stopped."""

@@ -4,7 +4,7 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -46,52 +46,87 @@ async def inspect(
 
     A repair may wait long for a seeder, so it leaves the disks to other paths, and calls `on_repair`.
     """
+
+    def close(inspection: FixityCheck) -> None:
+        host.run(inspection.job_queue, partial(_end_early, inspection), no_op_callback, no_op_callback)
+
     host, client = one_shot.host, one_shot.client
     # Each job costs two changes of thread, which outweigh the check of a small path. So there are few.
     (real, disks), logs = await host.await_blocking_job(
         OneOffQueue("validating", path), lambda: (disks_behind(path), logs_of_home(client.library))
     )
-    job = partial(host.await_blocking_job, queue := PathQueue("verifying", path, disks[0]))
+    queue = PathQueue("verifying", path, disks[0])
     if log := (options := with_absolute_log_path(options)).log:  # If its disk hangs, no lock is held yet.
         await host.await_blocking_job(PathQueue("log", log), FixityLog(Path(log)).last_order)
     with await _claim_path(real, one_shot), contextlib.ExitStack() as locks:
         for disk in sorted({*disks}):
-            locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
-        one_shot.finishes_if_abandoned = True
+            locks.enter_context(await _take_turn(client.checks.turns[disk], one_shot))
         own = [one for one in logs if one.parent == client.library.home.path]  # Every check needs that disk.
         logs = own + await answering_logs(host, [one for one in logs if one not in own])
-        inspection, entries, is_over = await job(partial(_check, client.library, path, options, logs))
-        for entry in entries:
-            one_shot.emit_event(FixityCheckLogged(entry))
-        if is_over:
-            return
-        inspection.job_queue = queue
-        try:
-            locks.close()
-            on_repair()
-            with await _take_turn(client.repair_locks[disks[0]], one_shot):
-                await repair(inspection, one_shot)
-            last = await job(inspection.log_unrepaired_files)
-        except FIXITY_CHECK_EXCEPTIONS as error:
-            one_shot.side = None
-            last = await job(partial(inspection.log_failure, error))
-        if last:
-            one_shot.emit_event(FixityCheckLogged(last))
+        reading = partial(_read, client.library, path, options, logs, queue)
+        inspection, error = await host.await_reading(queue, reading, lambda late: close(late[0]))
+        locks.close()  # A log's disk may hang, and must not hold up the next check of this one.
+        with contextlib.ExitStack() as unless_over:
+            unless_over.callback(close, inspection)
+            await _commit(partial(_conclude, inspection, error), inspection, one_shot)
+            if inspection.is_repair_due:
+                one_shot.finishes_if_abandoned = True
+                on_repair()
+                await _repair_and_log(inspection, client.checks.repair_turns[disks[0]], one_shot)
+            unless_over.pop_all()
 
 
-def _check(
-    library: Library, path: Path, options: FixityCheckOptions, logs: list[Path]
-) -> tuple[FixityCheck, list[FixityLogEntry], bool]:
-    """Returns a check, what it has logged, and whether that is all. Otherwise a repair is due."""
-    inspection, entries = FixityCheck(library, path, options, logs), list[FixityLogEntry | None]()
+def _read(
+    library: Library, path: Path, options: FixityCheckOptions, logs: list[Path], queue: str
+) -> tuple[FixityCheck, Exception | None]:
+    inspection = FixityCheck(library, path, options, logs)
+    inspection.job_queue = queue
     try:
-        entries.append(inspection.verify_and_log())
-        if inspection.to_repair:
-            return inspection, [*filter(None, entries)], False
-        entries.append(inspection.log_unrepaired_files())
+        inspection.verify()
     except FIXITY_CHECK_EXCEPTIONS as error:
-        entries.append(inspection.log_failure(error))
-    return inspection, [*filter(None, entries)], True
+        return inspection, error
+    except BaseException:
+        inspection.close()
+        raise
+    return inspection, None
+
+
+def _conclude(inspection: FixityCheck, error: Exception | None) -> Iterator[FixityLogEntry | None]:
+    try:
+        if error:
+            raise error
+        yield inspection.commit_and_log()
+        if not inspection.is_repair_due:
+            yield inspection.log_unrepaired_files()
+    except FIXITY_CHECK_EXCEPTIONS as failure:
+        yield inspection.log_failure(failure)
+
+
+def _end_early(inspection: FixityCheck) -> None:
+    """A repair that is stopped may have replaced some files already."""
+    inspection.close()
+    inspection.log_repair()
+
+
+async def _commit(
+    step: Callable[[], Iterable[FixityLogEntry | None]], inspection: FixityCheck, one_shot: OneShotTask
+) -> None:
+    """Runs a step that writes to the log, and reports its entries."""
+    queue = PathQueue("log", log) if (log := inspection.options.log) else inspection.job_queue
+    with one_shot.committing():
+        entries = await one_shot.host.await_blocking_job(queue, lambda: [*step()])
+        for entry in filter(None, entries):
+            one_shot.emit_event(FixityCheckLogged(entry))
+
+
+async def _repair_and_log(inspection: FixityCheck, turns: Semaphore, one_shot: OneShotTask) -> None:
+    try:
+        with await _take_turn(turns, one_shot):
+            await repair(inspection, one_shot)
+        await _commit(lambda: [inspection.log_unrepaired_files()], inspection, one_shot)
+    except FIXITY_CHECK_EXCEPTIONS as error:
+        one_shot.side, log_failure = None, partial(inspection.log_failure, error)
+        await _commit(lambda: [log_failure()], inspection, one_shot)
 
 
 def disks_behind(path: Path) -> tuple[Path, list[str]]:
@@ -107,7 +142,7 @@ async def _claim_path(real: Path, one_shot: OneShotTask) -> contextlib.ExitStack
     def is_free() -> bool:
         return not any(real.is_relative_to(other) or other.is_relative_to(real) for other in claimed)
 
-    claimed, news = one_shot.client.library.paths_being_checked, one_shot.client.news
+    claimed, news = one_shot.client.checks.paths, one_shot.client.home_news
     if not is_free():
         one_shot.emit_event(_QUEUED)
         await news.wait_until(is_free)
@@ -135,8 +170,7 @@ async def repair(inspection: FixityCheck, one_shot: OneShotTask) -> None:
             if one_shot.abandoned:
                 break
     one_shot.side = None
-    if entry := await one_shot.host.await_blocking_job(inspection.job_queue, inspection.log_repair):
-        one_shot.emit_event(FixityCheckLogged(entry))
+    await _commit(lambda: [inspection.log_repair()], inspection, one_shot)
     if refusals and not inspection.is_repaired:
         is_exhausted = all(isinstance(one, PatienceExhaustedError) for one in refusals)
         inspection.has_waited_in_vain = is_exhausted and not one_shot.abandoned
@@ -148,11 +182,13 @@ async def _repair_from(
 ) -> None:
     """Downloads intact copies of damaged files to a scratch folder, and then swaps them into place."""
     host, uri = one_shot.host, source.manifest.uri
-    job = partial(host.await_blocking_job, inspection.job_queue)
+    queue = inspection.job_queue
     with one_shot.client.paused_for_repair(str(uri)):
         # Wait until the stopped download has closed its files, which it does in its last job.
         await wait_for_disk_jobs(host, uri)
-        if (file_repair := await job(partial(inspection.prepare_repair, source))) is not None:
+        if (
+            file_repair := await host.await_reading(queue, partial(inspection.prepare_repair, source))
+        ) is not None:
             if one_shot.abandoned:
                 raise Refused("the files were not repaired, because the repair was stopped")
             one_shot.client.go_online()
@@ -160,4 +196,5 @@ async def _repair_from(
             one_shot.client.reconcile_tasks(host.now)
             await fetch_copies(uri, file_repair.scratch, file_repair.files, patience, one_shot)
             one_shot.side = None
-        await job(partial(inspection.finish_repair, source, file_repair))
+        with one_shot.committing():
+            await host.await_blocking_job(queue, partial(inspection.finish_repair, source, file_repair))

@@ -96,6 +96,7 @@ class Seeder:
         self.host = host
         self.cache = ParcelCache()
         # Set by a publisher. It returns its signature for a seeding of its catalogue, or else nothing.
+        self.is_permitted: Callable[[float], bool] = lambda now: True
         self.voucher_for: Callable[[Seeding], bytes] | None = None
         self.proofs = ProofReader(host)
         self.crowds: Crowds[Seeding] = Crowds()
@@ -157,8 +158,10 @@ class Seeder:
         return max(self._connections, key=lambda connection: crowds[self._connections[connection]])
 
     def _review(self, now: float) -> None:
-        for connection in [one for one, seeding in self._connections.items() if not seeding.may_serve()]:
-            connection.close(now)
+        is_permitted = self.is_permitted(now)
+        for connection, seeding in [*self._connections.items()]:
+            if not (is_permitted and seeding.may_serve()):
+                connection.close(now)
         established = Counter(
             connection.token for connection in self._connections if connection.has_pending_requests
         )
@@ -403,7 +406,7 @@ class Seeding:
         except Malformed:
             self._host.drops["malformed hello"] += 1
             return None
-        if not self.may_serve():
+        if not (self._seeder.is_permitted(now) and self.may_serve()):
             self._host.drops["collection may have been withdrawn"] += 1
             return None
         if not self._seeder.make_room(asked.token, self, now):
