@@ -14,11 +14,34 @@ import sys
 import tarfile
 from pathlib import Path
 
+from lab.rigs.daemon import answering
+from lanternfish.runtime import Refused
 from tests.defects.rig import User
 
 ROOT = Path("/tmp/lanternfish-upgrade")
 PRIVATE = "informants.csv"
 DATE = 1_700_000_000  # in whole seconds, which an archive keeps exactly
+
+
+class Owner(User):
+    """Says yes to every question about files."""
+
+    def ask(self, *argv):
+        def attempt(code):
+            done = self.run(*argv, "--json", *(["--confirm", code] if code else []))
+            if done.returncode:
+                raise Refused(done.stderr)
+            return json.loads(done.stdout.splitlines()[-1]) if done.stdout else None
+
+        return answering(attempt)
+
+    def api(self, method, **params):
+        def attempt(code):
+            if "result" not in (reply := self.call(method, **params, **({"confirm": code} if code else {}))):
+                raise Refused(reply["error"])
+            return reply["result"]
+
+        return answering(attempt)
 
 
 def write(user, name, *paths):
@@ -40,7 +63,9 @@ def record(archivist, reader, keeper):
     links = {}
     letters = write(archivist, "letters", "1901.txt", PRIVATE)
     links["letters, earlier"] = share_alone(archivist, letters, "--exclude", PRIVATE)
-    links["letters"] = share_alone(archivist, write(archivist, "letters", "1902.txt"), "--all-new-files")
+    links["letters"] = share_alone(
+        archivist, write(archivist, "letters", "1902.txt"), "--add", letters / "1902.txt"
+    )
 
     for user in archivist, reader, keeper:
         user.daemon()
@@ -178,7 +203,8 @@ def leave_moves(curator, follower, links):
     curator.ask("verify", folder / "tapes", "--accept")
     (folder / "boxes/box2").rename(folder / "boxes/crate")
     left_out.append(str(folder / "boxes/box3"))
-    publish(**boxes, without=left_out, allow_editions=[links["box2"]])
+    moved = [[str(folder / "boxes/box2"), str(folder / "boxes/crate")]]
+    publish(**boxes, without=left_out, allow_editions=[links["box2"]], moved=moved)
 
     for name in "deeds", "tapes":
         put_on("disk2", name)
@@ -202,7 +228,7 @@ def main(command, network_file, archive):
     try:
         with contextlib.ExitStack() as running:
             names = "archivist", "reader", "keeper", "curator", "follower"
-            users = [running.enter_context(User(ROOT / name, network_file)) for name in names]
+            users = [running.enter_context(Owner(ROOT / name, network_file)) for name in names]
             for user in users:
                 user.command = [command]
                 del user.environment["PYTHONPATH"]

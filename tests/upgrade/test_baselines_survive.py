@@ -1,4 +1,4 @@
-"""In every sample home, `verify` says what release 0.3.0 said, which `verdicts.json` has."""
+"""In every sample home, `verify` says what the release before this one said, which `verdicts.json` has."""
 
 import json
 from pathlib import Path

@@ -35,7 +35,7 @@ def unpacked():
     unlock()
 
 
-@pytest.fixture(params=["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a"])
+@pytest.fixture(params=["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a", "55dfe400"])
 def people(request, unpacked, network_file):
     with contextlib.ExitStack() as stack:
         names = "archivist", "reader", "keeper", "stranger"

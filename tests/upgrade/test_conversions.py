@@ -14,7 +14,7 @@ from tests.upgrade.rig import unpack, upgraded_choices
 DAY_S = 86400
 
 
-@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a"])
+@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a", "55dfe400"])
 @pytest.mark.parametrize("person", ["archivist", "reader", "keeper"])
 def test_an_earlier_home_opens_whole(tmp_path, commit, person):
     assert upgraded_choices(commit, person, tmp_path).transfers

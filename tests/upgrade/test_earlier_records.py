@@ -26,7 +26,7 @@ def is_asked_about(commit, home):
     return commit in ("c5145e2", "e2e0ed49") and home.parent.name in ("archivist", "keeper")
 
 
-@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a"])
+@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a", "55dfe400"])
 def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
     unpack(commit, tmp_path)
     for home in tmp_path.glob("*/home"):
@@ -59,7 +59,7 @@ def test_an_unpacked_home_knows_no_record_outside_its_own_folder(tmp_path):
 
 
 @pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
-@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e", "a58953ad", "fc2e646a"])
+@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e", "a58953ad", "fc2e646a", "55dfe400"])
 def test_nor_does_an_upgrade_that_is_cut_short_at_any_step(tmp_path, commit, error):
     for step in range(100):
         unpack(commit, folder := tmp_path / str(step))

@@ -18,7 +18,8 @@ from lanternfish.store import STAGING_FOLDER, StoreError
 from tests.upgrade.make_homes import ROOT
 from tests.upgrade.rig import unpack
 
-RELEASES = "c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a"  # 79e9ced left no finished collection.
+# 79e9ced left no finished collection.
+RELEASES = "c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a", "55dfe400"
 FOLDERS_OF_COLLECTIONS = "room/*", "boxes/*", "disk?/*", "mirror/*/*"
 KINDS = "damaged", "missing", "unconfirmed", "added"
 
