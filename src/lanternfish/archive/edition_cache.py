@@ -20,6 +20,7 @@ from lanternfish.archive.publisher import InMemoryEditionSource
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous import DESCRIPTOR_SIZE
 from lanternfish.store import Disk, DownloadDestination
+from lanternfish.store.disk import store_record
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.saved import download_records_in_folder
 from lanternfish.store.source import read_or_empty_if_damaged
@@ -54,11 +55,10 @@ class EditionCache:
     def store_pointer(self, pointer: SignedEditionPointer) -> None:
         """Keeps a saved edition's pointer beside it, so that it can be offered whatever the home knows."""
         path, encoded = mirrored_copy_folder(pointer.edition, self._cache) / POINTER_FILE, pointer.encode()
-        if read_or_empty_if_damaged(self._disk, path, 0, DESCRIPTOR_SIZE) != encoded:
+        if (found := read_or_empty_if_damaged(self._disk, path, 0, DESCRIPTOR_SIZE)) != encoded:
             self._disk.make_folder(path.parent)
-            self._disk.write(path, 0, encoded, len(encoded))
-            self._disk.sync(path)
-            self._disk.sync(path.parent)
+        store_record(self._disk, path, encoded, found)
+        self._disk.sync(path.parent)
 
     def find_newest_edition(
         self, decoding: Callable[[], contextlib.AbstractContextManager[None]]

@@ -26,6 +26,7 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.former_guards import FORMER_GUARDS_NAME
 from lanternfish.runtime.home import SECRET_BYTES, Home
 from lanternfish.store import LOCAL_DISK, join_manifest_path
+from lanternfish.store.disk import store_record
 from lanternfish.store.selection import FileSelection
 from lanternfish.system.text import decode_leniently
 from lanternfish.wire import Malformed
@@ -178,10 +179,9 @@ def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[
                 )
         if not os.path.lexists(backup):
             system.create_owner_only_file(backup)
-        # The file is empty if it was just created, or if an earlier backup was interrupted.
-        if backup.stat().st_size == 0:
-            backup.write_text(_key_file_text(secret))
-        LOCAL_DISK.sync(backup)
+        # The file is blank if it was just created, or if an earlier backup was interrupted or failed.
+        found = LOCAL_DISK.read(backup, 0, backup.stat().st_size)
+        store_record(LOCAL_DISK, backup, found if any(found) else _key_file_text(secret).encode(), found)
         LOCAL_DISK.sync(folder)
         if _read_hex(backup) != secret:
             raise Refused(f"{shown(backup)} exists, and is not this catalogue's key. Choose another folder.")

@@ -45,11 +45,10 @@ class DiskReserve:
         """Writes the value over the older of the two. Returns False if the disk refuses even that."""
         number, saved = self._newest()
         try:
-            if value != saved:
-                number += 1
-                with open(self._paths[number % 2], "r+b") as file:
-                    file.write(_HEADER.pack(number, len(value), _checksum(number, value)) + value)
-            # A value that is found there already may be one whose sync failed.
+            # A value that is found there already may be only in the cache, after a sync that failed.
+            number += value != saved
+            with open(self._paths[number % 2], "r+b") as file:
+                file.write(_HEADER.pack(number, len(value), _checksum(number, value)) + value)
             system.fsync_path(self._paths[number % 2])
         except OSError:
             return False

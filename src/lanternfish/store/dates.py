@@ -18,7 +18,15 @@ from functools import cached_property
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk, EntryKind, Examined, FileStat, examine_files, join_manifest_path
+from lanternfish.store.disk import (
+    Disk,
+    EntryKind,
+    Examined,
+    FileStat,
+    examine_files,
+    join_manifest_path,
+    store_record,
+)
 from lanternfish.store.source import read_or_empty_if_damaged
 
 DATES_FILE = "dates"
@@ -132,9 +140,8 @@ class ModificationTimes:
                 date_at, inode_at = self._offsets(file)
                 _NUMBER.pack_into(numbers, date_at, entry.modified)
                 _NUMBER.pack_into(numbers, inode_at, inodes.get(file, 0))
-        if numbers != self._stored:
-            self._disk.write(self._path, 0, bytes(numbers), len(numbers))
-            self._disk.sync(self._path)
+        if record or numbers != self._stored:
+            store_record(self._disk, self._path, bytes(numbers), self._stored)
 
     def _offsets(self, file: int) -> tuple[int, int]:
         return _NUMBER.size * file, _NUMBER.size * (len(self._manifest.files) + file)

@@ -32,7 +32,7 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path, store_record
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
 from lanternfish.store.mounts import is_mount_point
@@ -43,15 +43,13 @@ from lanternfish.store.removal import delete_working_files, remove_if_empty
 from lanternfish.store.retrying_reader import RetryingReader, with_retried_reads
 from lanternfish.store.reuse import EarlierEditionPieceCopier
 from lanternfish.store.saved import (
-    STAGING_FORMAT_VERSION,
     DownloadRecord,
     LocalCollection,
     download_saved_at_path,
     edition_identity,
-    read_staging_format_version,
+    ensure_format_stamp,
     require_supported_staging_format,
     staging_folder_name,
-    write_format_stamp,
 )
 from lanternfish.store.source import (
     STAGING_FOLDER,
@@ -252,13 +250,11 @@ class DownloadDestination:
                 f"{shown(place.path)} is the top folder of a disk, so finished files cannot be moved into it;"
                 f" save to a folder on that disk instead, as in --to {shown(place.path)}"
             )
-        if self._stored() != manifest.encoded:
-            disk.write(path, 0, manifest.encoded, len(manifest.encoded))
-        if read_staging_format_version(disk, self._staging) < STAGING_FORMAT_VERSION:
-            write_format_stamp(disk, self._staging)
+        store_record(disk, path, manifest.encoded, self._stored())
+        ensure_format_stamp(disk, self._staging)
         if self.replace and lacks_pieces:
             take_over_drafts(disk, self._staging, manifest.name)
-        locations.sync([path, self._staging])
+        disk.sync(self._staging)
         self.reuse = None
         if lacks_pieces:
             earlier = update.earlier_edition() if update else self._earlier and self._earlier(manifest.name)

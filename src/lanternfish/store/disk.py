@@ -133,6 +133,22 @@ class Disk(Protocol):
         """Opens a database read-only and without locking, seeing its contents as of its last clean close."""
 
 
+def store_record(disk: Disk, path: Path, content: bytes, found: bytes | None = None) -> None:
+    """Makes a small file durable. It is not written if the caller has `found` the same content in it.
+
+    After a failed sync, Linux keeps the bytes in its cache as if they were on the disk, where any later
+    attempt would find them. So they are written again at once, which leaves the next sync something to do.
+    """
+    if found != content:
+        disk.write(path, 0, content, len(content))
+    try:
+        disk.sync(path)
+    except OSError:
+        with contextlib.suppress(OSError):
+            disk.write(path, 0, content, len(content))
+        raise
+
+
 def join_manifest_path(root: Path, *names: str) -> Path:
     """Joins file names from a manifest onto `root`, escaping names that this system does not allow."""
     return root.joinpath(*map(system.to_disk_file_name, names))
@@ -236,11 +252,13 @@ class LocalDisk:
         waiting, errors = iter(paths), list[Exception]()
 
         def sync_the_rest() -> None:
-            try:
-                while not errors and (path := next(waiting, None)):
+            # A file reports a failed write only at its next sync, so one that was skipped would fail the next
+            # batch, however well the disk works by then.
+            for path in waiting:
+                try:
                     self.sync(path)
-            except Exception as error:
-                errors.append(error)
+                except Exception as error:
+                    errors.append(error)
 
         helpers = []
         with contextlib.suppress(RuntimeError):  # The system has no more threads.

@@ -15,7 +15,7 @@ from lanternfish import system
 from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, ShareUri, shown
 from lanternfish.manifest.encoding import is_name_unambiguous, recover_collection_name
 from lanternfish.manifest.names import file_name_collision_key, invalid_name_reason
-from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path, path_of_file
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path, path_of_file, store_record
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.source import (
     REPLACED_FILES_FOLDER,
@@ -161,10 +161,17 @@ def _stamped_version(disk: Disk, staging: Path) -> int:
 
 
 def write_format_stamp(disk: Disk, staging: Path, version: int = STAGING_FORMAT_VERSION) -> None:
-    stamp = encode_format_stamp(version)
-    disk.write(staging / FORMAT_VERSION_FILE_NAME, 0, stamp, len(stamp))
-    disk.sync(staging / FORMAT_VERSION_FILE_NAME)
+    store_record(disk, staging / FORMAT_VERSION_FILE_NAME, encode_format_stamp(version))
     disk.sync(staging)
+
+
+def ensure_format_stamp(disk: Disk, staging: Path) -> None:
+    """Stamps a staging folder, unless it has a stamp already. The caller must sync the folder."""
+    found = _stamped_version(disk, staging)
+    stamp = encode_format_stamp(max(found, STAGING_FORMAT_VERSION))
+    store_record(
+        disk, staging / FORMAT_VERSION_FILE_NAME, stamp, stamp if found >= STAGING_FORMAT_VERSION else None
+    )
 
 
 def close_to_earlier_releases(disk: Disk, staging: Path) -> None:

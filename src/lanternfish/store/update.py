@@ -17,7 +17,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store.disk import Disk, EntryKind, join_manifest_path, walk_folder_tree
+from lanternfish.store.disk import Disk, EntryKind, join_manifest_path, store_record, walk_folder_tree
 from lanternfish.store.mounts import contains_mount_point
 from lanternfish.store.removal import (
     DuplicateFileEvidence,
@@ -83,6 +83,8 @@ class EditionUpdate:
                 update = cls(disk, manifest, staging, int(marker[1]))
                 other_edition = update._other_edition()
                 if update._may_replace(other_edition) and (wanted or not other_edition):
+                    if named := update._named_edition():
+                        store_record(disk, update._marker, named, named)
                     return update
                 delete_working_files(disk, update._marker)
         return None
@@ -95,8 +97,7 @@ class EditionUpdate:
         if not (earlier := update._other_edition()):
             return None
         name = update._named = update._identity_of(earlier)
-        disk.write(update._marker, 0, name, len(name))
-        disk.sync(update._marker)
+        store_record(disk, update._marker, name)
         disk.sync(staging)
         return update
 
