@@ -183,7 +183,7 @@ def perform_transfers(
     output = full_disk.PatientOutput(show)
     # Scripts have been promised the status 1 for a `get` that is interrupted.
     stopped = Refused if command == "get" else error_for_early_stop
-    if command == "get" and not show_events(_waits_for_disks(requests), output):
+    if command == "get" and not show_events(_waits_for_disks(common, requests), output):
         raise stopped(STOPPED_MESSAGE)
     if daemon := connect_to_running_daemon(common):
         if not show_events(_store_and_follow(common, daemon, requests, output), output):
@@ -234,22 +234,14 @@ def _run_until_stopped(
         return show_events(events(node), output)
 
 
-def _waits_for_disks(requests: "Sequence[TransferRequest]") -> "Iterator[Event]":
-    """Waits while a destination's disk is disconnected, since a request records what is saved there."""
+def _waits_for_disks(common: CommonOptions, requests: "Sequence[TransferRequest]") -> "Iterator[Event]":
+    """Waits while a destination's disk is absent, since a request records what is saved there."""
     from lanternfish.client.events import WaitingEvent
     from lanternfish.library.requests import DownloadRequest
-    from lanternfish.store import LOCAL_DISK, STAGING_FOLDER
-    from lanternfish.store.source import DISCONNECTED_DISK_ERRORS
+    from lanternfish.runtime.disks import why_disk_is_unfit
 
-    for request in requests:
-        while isinstance(request, DownloadRequest):
-            try:
-                LOCAL_DISK.stat(Path(request.to, STAGING_FOLDER))
-                break
-            except (OSError, ValueError) as error:
-                if not (isinstance(error, OSError) and error.errno in DISCONNECTED_DISK_ERRORS):
-                    break  # The request itself reports any other error.
-                cause = f"{error.strerror}. Nothing is lost: check the disk and its connection"
+    for one in (request for request in requests if isinstance(request, DownloadRequest)):
+        while cause := why_disk_is_unfit(common.home, Path(one.to), one.replace, is_update=one.update):
             yield WaitingEvent("disk", cause, full_disk.RETRY_S)
             time.sleep(full_disk.RETRY_S)
 

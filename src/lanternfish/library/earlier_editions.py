@@ -13,7 +13,10 @@ from msgspec.structs import replace
 from lanternfish.library.database import Database
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.validation import format_as_sentence
 from lanternfish.manifest import ShareUri
+from lanternfish.runtime.disks import why_disk_is_unfit
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
     STAGING_FOLDER,
@@ -56,6 +59,10 @@ def with_earlier_edition(database: Database, request: DownloadRequest) -> Downlo
 
     Without `update`, only a download that never finished is taken over, since nothing in view changes.
     """
+    if (request.update or request.replace) and (
+        cause := why_disk_is_unfit(database.home, Path(request.to), request.replace, is_update=True)
+    ):
+        raise Refused(format_as_sentence(cause))
     if request.replace:
         return replace(request, update=False)
     folder, uri = LOCAL_DISK.resolve(Path(request.to)), ShareUri.parse(request.link)

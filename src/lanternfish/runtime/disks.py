@@ -10,9 +10,12 @@ import hashlib
 import os
 from pathlib import Path
 
-from lanternfish.runtime.errors import Refused
+from lanternfish.manifest import MAX_MANIFEST_BYTES
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
-from lanternfish.store import LocalDisk, mount_point
+from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, LocalDisk, downloads_saved_in_folder, mount_point
+from lanternfish.store.saved import download_records_in_folder
+from lanternfish.store.source import DISCONNECTED_DISK_ERRORS
 
 
 class MountCheckingDisk(LocalDisk):
@@ -50,6 +53,28 @@ def missing_disk_message(home: Home, folder: Path) -> str | None:
                 "If that is now meant to be a plain folder, put any file in it"
             )
     return None
+
+
+def why_disk_is_unfit(home: Home, folder: Path, replaced: str | None, *, is_update: bool) -> str | None:
+    """Says why nothing can be decided about a destination yet: its disk is absent, or gives errors."""
+    try:
+        LOCAL_DISK.stat(folder / STAGING_FOLDER)
+        if cause := missing_disk_message(home, folder):
+            return cause
+        if is_update or replaced:
+            _read_saved_records(folder, replaced)
+    except (OSError, ValueError) as error:  # The request itself reports any other error.
+        if isinstance(error, OSError) and error.errno in DISCONNECTED_DISK_ERRORS:
+            return f"{describe_os_error(error)}. Nothing is lost: check the disk and its connection"
+    return None
+
+
+def _read_saved_records(folder: Path, name: str | None) -> None:
+    """Raises the error of a record that cannot be read, unless another is there to be replaced."""
+    if not any(name in (None, one.manifest.name) for one in downloads_saved_in_folder(folder, named=name)):
+        for record in download_records_in_folder(folder, named=name):
+            if record.saved and LOCAL_DISK.stat(record.path / "manifest"):
+                LOCAL_DISK.read(record.path / "manifest", 0, MAX_MANIFEST_BYTES)
 
 
 def _marker(point: Path) -> str:

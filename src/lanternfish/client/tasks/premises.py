@@ -89,7 +89,11 @@ def why_not_to_begin(
 ) -> str | None:
     """Says what is missing, if a download whose staging folder is absent must wait and not make one."""
     folder = Path(request.to)
-    if known.mount not in (None, mount):
+    # A request that was accepted while its disk was absent has noted the disk around the mount point.
+    has_arrived = not (known.round or known.verified_bytes) and Path(mount).is_relative_to(
+        known.mount or mount
+    )
+    if known.mount not in (None, mount) and not has_arrived:
         return (
             f"it was being saved to the disk at {known.mount}, where {folder} no longer leads. "
             "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
