@@ -152,3 +152,12 @@ def test_a_strangers_part_is_read_up_to_its_first_fault_and_within_the_limits(re
     monkeypatch.setattr(file_descriptions, "MAX_DESCRIBED_FILES", 3)
     reader = PartReader()
     assert [len([*reader.read(gzip.compress(line * 2))]) for _ in range(3)] == [2, 1, 0]
+
+
+def test_an_export_describes_a_file_whose_name_begins_with_a_space_and_no_other(owner):
+    maps = put(owner.folder / "maps", {" scan.tif": b"one", "scan.tif": b"other", "quay.tif": b"third"})
+    terms = {"paths": [str(maps)], "title": "Harbour"}
+    owner.agree("publish", **terms, descriptions={str(maps / " scan.tif"): {"rights": "CC0"}})
+    owner.agree("publish", **terms, csv="folder,file,title\nmaps, quay.tif ,Quay\n")
+    owner.agree("publish", **terms, csv=(exported := owner.call("export")))
+    assert owner.call("export") == exported and '" scan.tif"' in exported and '"quay.tif"' in exported

@@ -93,7 +93,7 @@ def read_descriptions_from_csv(
                     if file:
                         if description.cover:
                             raise ValueError("a file has no cover, so clear that cell")
-                        if (name := find_file(path, file)) in of_files:
+                        if (name := _file_named(find_file, path, file)) in of_files:
                             raise ValueError(f"{shown(name)} has an earlier row, so keep only one")
                         of_files[name] = description
                     elif unfit := description.cover and cover_fault(path, description.cover):
@@ -214,10 +214,18 @@ def _row(
         raise ValueError("the lasting_link is not valid, so export again or clear that cell") from None
     return (
         found[0],
-        dict(cells).get(FILE),
+        row[columns.index(FILE)] if FILE in dict(cells) else None,
         description,
         cited.name if isinstance(cited, ListedCollection) else None,
     )
+
+
+def _file_named(find_file: Callable[[str, str], str], path: str, cell: str) -> str:
+    """A file's name may really begin or end with a space."""
+    try:
+        return find_file(path, cell)
+    except ValueError:
+        return find_file(path, cell.strip())
 
 
 def _checksum(column: str, cell: str) -> str:
