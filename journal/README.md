@@ -134,6 +134,7 @@ If you read only a few entries, read these five:
 | [Excluded files](excluded-files.md) | How is an excluded file recognised in another collection, without a guess about folders? |
 | [One match](one-match.md) | How did release 0.3.0 guess which collection a moved folder continued, and who gets a cited name? |
 | [One place](one-place.md) | Why is a move declared, and never inferred? |
+| [Lost records](lost-records.md) | How does a check tell a place whose inventory has been lost from a new one? |
 | [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
 | [When a draft may go](drafts.md) | Which unfinished files are kept, and which other calls discard data or suppress an error? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |

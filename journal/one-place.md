@@ -44,7 +44,7 @@ looks like files or collections that come and go, which [needs an answer](consen
 ## What it costs
 
 - A person who renames a folder has one more thing to type. The question prints the flag if only one folder has left and one has arrived.
-- A symbolic link that is pointed at another collection takes the record along, and the former folder's next check says only `recorded`.
+- A symbolic link that is pointed at another collection takes the record along. The former folder's check then [fails until it is accepted](lost-records.md).
 - A split or a copy inherits no pattern. Its excluded files are still [recognised](excluded-files.md), but only so that a request can be stopped.
 - A disk that renumbers its inodes at each mount, such as exFAT, can make a repeated exchange count as a second one. The result is a question.
 

@@ -551,7 +551,8 @@ def test_accepting_through_a_repointed_symbolic_link_vouches_for_no_other_folder
     shelf.point_at("second")
     assert not shelf.unsound(accept=True)
     shelf.path = put(tmp_path / "first/voices", {"tape": b"cut"})
-    assert shelf.check()["intact"] is None
+    with pytest.raises(StoreError, match="damaged or lost"):
+        shelf.check()
 
 
 @linux_only
@@ -713,8 +714,9 @@ def test_accepting_through_a_repointed_symbolic_link_hides_no_loss_that_it_did_n
 @pytest.mark.parametrize("is_shared_again", [True, False])
 @pytest.mark.parametrize("disks", [["second"], ["second", "third"]])
 def test_a_collection_that_comes_back_brings_what_was_accepted_elsewhere(tmp_path, disks, is_shared_again):
-    def by_real_path(disk):
-        check = FixityCheck(shelf.library, tmp_path / disk / "voices", FixityCheckOptions(repair=False))
+    def by_real_path(disk, accept=False):
+        options = FixityCheckOptions(repair=False, accept=accept)
+        check = FixityCheck(shelf.library, tmp_path / disk / "voices", options)
         return check.verify_and_log()["missing"]
 
     (shelf := LinkedShelf(tmp_path)).share()
@@ -724,7 +726,7 @@ def test_a_collection_that_comes_back_brings_what_was_accepted_elsewhere(tmp_pat
         shelf.share()
         put(shelf.path, {disk: b"new"})
         shelf.unsound(accept=True)
-    assert not by_real_path("first")
+    assert not by_real_path("first", accept=True)
     shelf.point_at("first")
     if is_shared_again:
         shelf.share()
@@ -750,6 +752,7 @@ def test_a_symbolic_link_that_returns_keeps_what_the_first_disk_has_shared_meanw
     shelf.copy_to("second")
     shelf.share(on_second)
     link, shelf.path = shelf.path, tmp_path / "first/voices"
+    shelf.check(accept=True)
     shelf.share({"film": b"a film"})
     shelf.path = link
     shelf.point_at("first")

@@ -13,6 +13,7 @@ from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
 from lanternfish.runtime import Refused
+from tests.client.restoring import back_up, restore
 from tests.client.test_reconciling import confirm, settle
 from tests.store.rig import put
 
@@ -653,3 +654,20 @@ def test_boxes_that_swap_names_on_their_way_to_a_new_disk_miss_no_files(owner, t
         script(owner, top)
     assert script(owner, top, **moved) == {"box-1": "Restricted", "box-2": "Public domain"}
     assert not any(unsound(owner, box) for box in top.iterdir())
+
+
+@pytest.mark.parametrize("later", ["nothing", "an exclusion", "a takedown"])
+def test_a_restore_takes_a_renamed_collection_down_only_if_its_owner_has(owner, top, later):
+    backup, moved = back_up(owner), [(str(top / "box-1"), str(top / "voices"))]
+    shutil.copytree(*moved[0])
+    terms = {"keep": True, "public": True}
+    owner.agree("publish", **terms, moved=moved)
+    if later == "an exclusion":
+        owner.agree("publish", **terms, exclude=[str(top / "voices/3.wav")])
+    elif later == "a takedown":
+        owner.agree("publish", **terms, without=[str(top / "voices")])
+    restore(owner, backup)
+    assert (str(top / "box-1") in owner.client.choices.current_settings.taken_back) == (later == "a takedown")
+    assert bool(owner.client.choices.own_exclusion_patterns(str(top / "box-1"))) == (later == "an exclusion")
+    owner.agree("publish", **terms, moved=moved)
+    assert ("box-1" in licences(owner)) == (later != "a takedown")

@@ -1,7 +1,9 @@
 import contextlib
 import errno
+import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 
 import pytest
 
@@ -14,8 +16,10 @@ from lanternfish.runtime import (
     call_api_method,
     running_command_statuses,
 )
+from lanternfish.runtime import home as home_module
 from lanternfish.system.sockets import ControlChannelListener, connect_control_channel
 from tests.store.rig import posix_only, put
+from tests.upgrade.rig import unpack
 
 
 def test_racing_processes_agree_on_one_private_key(tmp_path):
@@ -120,3 +124,27 @@ def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_pa
         with pytest.raises(Refused, match="KeyError"):
             call_api_method(tmp_path / "run" / "daemon.sock", "echo")
         assert call_api_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1
+
+
+@posix_only
+def test_every_entry_that_a_home_can_have_is_closed_after_a_restore_without_permissions(tmp_path):
+    listed = re.findall(r"^(\S+?)(?:, (\S+))?  ", home_module.__doc__, re.MULTILINE)
+    examples = {
+        "ROLE": "relay",
+        "NAME": "user.db",
+        "-N": "-1",
+        "*reserve*": "guards-reserve1",
+        "db*": "db-journal",
+    }
+    examples |= {"stamp-*": "stamp-confirmed-1a.2", "spare*": "spare0", "disk-*": "disk-1a", "/": ""}
+    names = {
+        re.sub("|".join(map(re.escape, examples)), lambda at: examples[at[0]], one) for one in chain(*listed)
+    }
+    unpack("55dfe400", tmp_path / "samples")
+    names |= {path.name for path in tmp_path.glob("samples/*/home/*")}
+    home = put(tmp_path / "home", dict.fromkeys([*filter(None, names), "notes.txt"], b""))
+    for path in home, *home.iterdir():
+        path.chmod(0o755)
+    Home(home).ensure_folder()
+    assert "fixity.copies" in names
+    assert [path.name for path in home.iterdir() if not system.is_owner_only(path)] == ["notes.txt"]

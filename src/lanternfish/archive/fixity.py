@@ -96,7 +96,9 @@ def load_expected_collection(
     if inventory and not accept:
         if inventory.is_lost:
             raise StoreError(
-                "the record of this path's checksums is itself damaged; make a new one with --accept"
+                "the record of this path's checksums is itself damaged or lost, so nothing can be compared."
+                " If it has moved here, say so with --moved. Otherwise see that its files are sound, and make"
+                " a new record with --accept"
             )
         if download and inventory.files == files_of(download.manifest, download.files):
             return download, inventory

@@ -14,6 +14,8 @@ import msgspec
 from lanternfish import system
 from lanternfish.store import LOCAL_DISK, PartialCopySize
 
+FIXITY_LOG_NAME = "fixity.log"
+FIXITY_COPIES_NAME = "fixity.copies"
 # The event that `read_entries` yields in the place of a damaged line.
 UNREADABLE_EVENT = "unreadable"
 MAX_ORDER_DIGITS = 18  # An entry's `order` is about the Unix time in milliseconds. A longer one is ignored.
@@ -33,6 +35,7 @@ class _Entry(msgspec.Struct):
     download: str | None = None
     message: str | None = None
     part: PartialCopySize | None = None
+    moves: int = 0  # How many declared moves had begun or ended at the path.
     order: int | None = None  # It rises with each entry that a home writes. Earlier releases wrote none.
 
 

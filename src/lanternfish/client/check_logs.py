@@ -7,6 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
+from lanternfish.archive.fixity_log import FIXITY_COPIES_NAME as FIXITY_COPIES_NAME
+from lanternfish.archive.fixity_log import FIXITY_LOG_NAME as FIXITY_LOG_NAME
 from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
 from lanternfish.host import Host, PathQueue, SilentDiskError
 from lanternfish.library.choices import LibrarySnapshot
@@ -19,8 +21,6 @@ from lanternfish.store import (
     LOCAL_DISK,
 )
 
-FIXITY_LOG_NAME = "fixity.log"
-FIXITY_COPIES_NAME = "fixity.copies"
 FIXITY_ORDER_NAME = "fixity.order"
 FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
 # A scheduled check that could not finish is repeated after at least this long, and this many times as long

@@ -96,8 +96,7 @@ class OwnRelay:
                 self._has_changed.clear()
                 if self._is_closed or not (terms := load_terms(self._home)):
                     return None
-                if self._library.database.is_unconfirmed:  # Its owner may have stopped since the backup.
-                    self._forget_terms()
+                if self._library.database.is_unconfirmed:  # The terms go before it can be confirmed.
                     return None
                 if self._home.of_own_relay.is_role_locked("relay"):  # The last daemon's is still draining.
                     return PREDECESSOR_POLL_S

@@ -2,7 +2,7 @@
 
 A damaged database is moved aside, and its intact records are copied into a new one. If exclusion rules may
 have been lost, the marker file `exclusions-lost` is created, and no path is shared until the user states its
-exclusions again.
+exclusions again. The places whose inventories have been lost are marked too (`lost_inventories.py`).
 """
 
 import contextlib
@@ -23,7 +23,7 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.guard import CopyGuard
 from lanternfish.library.home_kind import is_any_role_held
 from lanternfish.library.link_documents import LinkNameAndFileHashes
-from lanternfish.library.rollback import take_on_restrictions
+from lanternfish.library.rollback import Record, take_on_restrictions
 from lanternfish.library.rows import DAEMON_TABLES, DATABASE_FILE, SCHEMA, TABLES, document_digest
 from lanternfish.library.stamps import FIRST_STAMP, Stamp, Standing
 from lanternfish.runtime.control_socket import is_daemon_listening
@@ -461,12 +461,14 @@ class Database:
         if (edition.link not in choices.catalogues) if edition else "editions" not in whole:
             _hold_published_paths(choices)
         if "paths" not in whole:
+            records_beside = self.guard.records(choices)
+            self._mark_lost_inventories(choices, records_beside)
             for key, path in choices.paths.items():
                 choices.paths[key] = msgspec.structs.replace(path, doubted=not path.is_only_checked())
             self.home.write_file_atomically(
                 EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
             )
-            take_on_restrictions(choices, self.guard.records(choices), doubted=True)
+            take_on_restrictions(choices, records_beside, doubted=True)
         with self._new_file(choices, documents, stamp) as draft:
             advice = (
                 "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
@@ -478,6 +480,15 @@ class Database:
         system.fsync_path(self.home.path.resolve())
         self.warning = f"{self.path} was damaged, and what was sound in it has been kept. {advice}"
         self._checksums = None
+
+    def _mark_lost_inventories(self, salvaged: LibrarySnapshot, beside: list[Record]) -> None:
+        from lanternfish.library import lost_inventories  # Downloads start faster without it.
+
+        keys = lost_inventories.keys_with_traces(self.home, salvaged)
+        keys.update(*(record.restrictions for record in beside))
+        if self.path.exists():
+            keys |= lost_inventories.keys_in_damaged_database(self.path.read_bytes())
+        lost_inventories.mark_as_lost(self.home, keys - salvaged.paths.keys())
 
 
 class Rehearsal(Database):

@@ -22,7 +22,7 @@ from lanternfish.library.stamps import (
     list_stamps,
 )
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import Home
+from lanternfish.runtime.home import VOLUNTEER_FILE_NAME, Home
 
 TRUST_FILE = "exclusions.trusted"  # Has the epoch for which a record has vouched after a restore.
 # Marks a home that is too old to show whether it is a backup. Its confirmation holds it as one, unless its
@@ -124,6 +124,7 @@ class CopyGuard:
         )
         if may_be_upgrade and not (home.path / UNPROVEN_FILE).exists():
             home.write_file_atomically(UNPROVEN_FILE, "")
+        self._mark_later_inventories(draft, records)
         rollback.take_on_restrictions(draft, records, doubted=were_exclusions_lost)
         rollback.pause_what_has_ended(draft, records)
         if has_successor and not records:
@@ -137,6 +138,15 @@ class CopyGuard:
         standing: Standing = "adrift" if has_left or self.stamp.standing == "adrift" else "unconfirmed"
         last = self.stamp._replace(changed_at=self.stamp.changed_at or changed_at, serial=serial)
         return self._record(draft, last.successor(standing, in_new_epoch=not is_vouched_for))
+
+    def _mark_later_inventories(self, backup: LibrarySnapshot, records: list[rollback.Record]) -> None:
+        """Marks the places that were first shared or checked after a backup, if anything shows them."""
+        from lanternfish.library import lost_inventories  # Downloads start faster without it.
+
+        keys = lost_inventories.keys_with_traces(self._home, backup)
+        keys.update(*(record.restrictions for record in records))
+        known = lost_inventories.keys_outside_database(self._home).union(backup.paths)
+        lost_inventories.mark_as_lost(self._home, keys - known)
 
     def prepare_commit(self, choices: LibrarySnapshot, standing: Standing) -> Stamp:
         """Returns the stamp to commit with changed choices, which include the daemon's transfers."""
@@ -166,6 +176,8 @@ class CopyGuard:
 
     def _record(self, choices: LibrarySnapshot, stamp: Stamp) -> Stamp:
         """Saves the record ahead of the commit, so that no crash leaves it behind, and creates the stamp."""
+        if self.standing != "confirmed":  # Its owner may have stopped volunteering since the backup.
+            self._home.delete_file(VOLUNTEER_FILE_NAME)
         self._delete_unused_stamps()  # Each failed commit leaves one, which would keep a full disk full.
         if not self._save_record(choices, stamp):
             stamp = stamp.successor(stamp.standing, in_new_epoch=True)

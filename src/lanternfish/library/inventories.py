@@ -19,6 +19,7 @@ from lanternfish.archive.inventory import (
 )
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
+from lanternfish.library.lost_inventories import is_marked_as_lost
 from lanternfish.library.records import IssuedLink, SharedPathRecord, hashed_record_key
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import ShareUri, shown
@@ -54,6 +55,8 @@ def load_inventory(database: Database, choices: LibrarySnapshot, root: str, *typ
     issued = reversed(record.links[:1] if amendments else record.links)
     links = [link for one in issued if (link := _earlier_link(database, one)).files]
     inventory = earlier_inventory(next(iter(found.values()), None), amendments, links)
+    if (record.links and not inventory) or is_marked_as_lost(database.home, root):
+        inventory = replace(inventory or LOST_INVENTORY, is_lost=True)
     return StoredInventory(root, typed[0], None, inventory, tuple(found))
 
 

@@ -10,6 +10,7 @@ import contextlib
 import os
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -92,9 +93,10 @@ def locate_inner_paths(database: Database, roots: Collection[str]) -> None:
 
 def _commit(database: Database, find: Callable[[LibrarySnapshot], list[Move]]) -> None:
     """Disks are asked outside the transaction, since one that hangs must not hold the home's lock."""
-    from lanternfish.library.inventories import convert_earlier_record  # Downloads start faster without it.
+    from lanternfish.library import lost_inventories  # Downloads start faster without these.
+    from lanternfish.library.inventories import convert_earlier_record
 
-    whole = database.with_daemon_tables()
+    whole, is_real = database.with_daemon_tables(), not isinstance(database, Rehearsal)
     while moves := find(seen := whole.read_snapshot()):
         with whole.transaction() as draft:
             if any(draft.record_at(one.root) != seen.record_at(one.root) for one in moves):
@@ -102,11 +104,16 @@ def _commit(database: Database, find: Callable[[LibrarySnapshot], list[Move]]) -
             for one in moves:
                 convert_earlier_record(whole, draft, one.root, one.place)
             moves = relocate(draft, moves)
+            # A link may have been pointed at another collection, and the former folder may still be there.
+            left = (hashed_record_key(one.root) for one in moves if not (one.origin or one.is_displaced))
+            lost_inventories.mark_as_lost(database.home, {*left} - draft.paths.keys() if is_real else ())
         if whole is not database:
             database.read_snapshot()
             with database.transaction(transfers_only=True) as draft:
                 relocate_transfers(draft, moves)
-        if not isinstance(database, Rehearsal):
+        if is_real:
+            for root in (root for one in moves if one.origin for root in (one.root, one.new_root)):
+                lost_inventories.unmark(database.home, root)
             renamed = {Path(one.root): Path(one.new_root) for one in moves}
             move_cached_hashes(LOCAL_DISK, database.home.path / "hashes", renamed)
         return
@@ -119,8 +126,8 @@ def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) 
     if origin in arrived:
         return []
     found = _found_at(choices, top := old) or _found_at(choices, top := _real(old))
-    if not found and _was_only_checked(database, choices, top, old):
-        found = {top: top}
+    others, spellings = _found_without_record(database, choices, old, top, new), {*found.values()}
+    found = {root: path for root, path in others.items() if path not in spellings} | found
     if not found:
         is_done = old in dict(arrived) or _real(new) in choices.current_settings.taken_back
         if is_done or _is_known_only_by_name(database, old):
@@ -134,7 +141,9 @@ def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) 
         place, new_root = places.get(root, root), _real(new_place := rebased(path, top, new))
         if place != path and place != root and _real(place) == new_root:
             new_place = place  # Its symbolic link has been pointed there too.
-        moves.append(Move(root, new_root, old if place == root == top else place, new_place, origin))
+        moves.append(
+            Move(root, new_root, rebased(path, top, old) if place == root else place, new_place, origin)
+        )
     return moves
 
 
@@ -167,11 +176,27 @@ def _found_at(choices: LibrarySnapshot, top: str) -> dict[str, str]:
     return {root: path for path, root in known.items() if path == top or top in parents(path)}
 
 
-def _was_only_checked(database: Database, choices: LibrarySnapshot, root: str, path: str) -> bool:
-    """Up to format 5, such a path had no record in the database."""
-    from lanternfish.library.inventories import load_inventory
+def _found_without_record(
+    database: Database, choices: LibrarySnapshot, old: str, top: str, new: str
+) -> dict[str, str]:
+    """Like `_found_at`, for the places that format 5 had only checked, and those whose records are lost.
 
-    return load_inventory(database, choices, root, path).inventory is not None
+    The home has only hashes of their paths, so each path inside `new` is tried as it was inside `old`.
+    """
+    from lanternfish.library.inventories import load_inventory
+    from lanternfish.library.lost_inventories import keys_outside_database
+
+    used = {key for one in choices.paths.values() for key in one.baseline_keys}
+    if not (keys := keys_outside_database(database.home) - choices.paths.keys() - used):
+        return {}
+    inner = (os.path.join(above, one) for above, folders, files in os.walk(new) for one in folders + files)
+    found, real = {}, _real(old)
+    for path in chain([new], inner):
+        typed, root = rebased(path, new, old), rebased(path, new, real)
+        is_known = not keys.isdisjoint(map(hashed_record_key, (typed, root)))
+        if is_known and load_inventory(database, choices, root, typed).inventory:
+            found[root] = rebased(path, new, top)
+    return found
 
 
 def _is_known_only_by_name(database: Database, old: str) -> bool:

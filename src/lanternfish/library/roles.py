@@ -140,9 +140,10 @@ class SeedingRoles:
         if self.is_claimed_in_home(other):
             raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other))
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
+        is_hidden = wanted == "hidden" and not files[other].exists()
+        if is_hidden and (self.is_claimed_in_home("relay") or self._home.runs_relay()):
+            raise Refused(HIDDEN_BESIDE_RELAY_MESSAGE)
         if not kind_of_home(self._home):
-            if wanted == "hidden" and (self.is_claimed_in_home("relay") or self._home.runs_relay()):
-                raise Refused(HIDDEN_BESIDE_RELAY_MESSAGE)
             kind = _visibility_so_far(choices := self._read_choices())
             for id, transfer in choices.transfers.items() if kind is None else ():
                 if seeder_visibility_of(transfer.request) == other:

@@ -152,7 +152,8 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
                 choices.paths[key] = new
         taken_back.record(choices, sorted(record.taken_back))
         link, pointer = record.edition or ("", b"")
-        own = choices.published_edition
+        if (own := choices.published_edition) and own.link == link:
+            _take_on_restrictions_of_later_places(choices, own, record)
         if link and not own and record.seeded is not None:
             choices.change_settings(later_catalogue=link)
         if own and own.link == link and _version(pointer) > _version(own.pointer):
@@ -163,13 +164,27 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
             choices.catalogues[link] = replace(followed, newest=pointer)
 
 
+def _take_on_restrictions_of_later_places(
+    choices: LibrarySnapshot, own: PublishedEdition, record: Record
+) -> None:
+    """A collection that has moved since a backup keeps what was withdrawn from it in its new place."""
+    roots = {one.key: one.root for one in record.cited}
+    for one in (one for one in own.listings if roots.get(one.key, one.root) != one.root):
+        key, later = hashed_record_key(one.root), record.restrictions.get(hashed_record_key(roots[one.key]))
+        if later and key in choices.paths:
+            choices.paths[key] = _restricted(choices.paths[key], replace(later, root=one.root))
+        if roots[one.key] in record.taken_back:
+            taken_back.record(choices, [one.root])
+
+
 def _take_on_later_edition(
     choices: LibrarySnapshot, own: PublishedEdition, record: Record, *, doubted: bool
 ) -> None:
     """What that edition has dropped stays dropped, and each name stays with the collection that had it."""
     if record.listed:
-        roots = (one.root for one in own.listings)
-        taken_back.record(choices, [one for one in roots if hashed_record_key(one) not in record.listed])
+        places = {one.key: one.root for one in record.cited}
+        roots = ((one.root, places.get(one.key, one.root)) for one in own.listings)
+        taken_back.record(choices, [old for old, new in roots if hashed_record_key(new) not in record.listed])
     for one in record.cited:
         if (key := hashed_record_key(one.root)) in (record.listed or ()) and key not in choices.paths:
             choices.paths[key] = SharedPathRecord(one.root, doubted=doubted)

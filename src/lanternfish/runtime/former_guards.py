@@ -52,4 +52,7 @@ class FormerGuards:
         found = self._path.lstat()
         if found.st_uid != self._home.stat().st_uid:
             raise PermissionError(self._path)
+        with contextlib.suppress(OSError):  # It may have been restored without its permissions.
+            if not (self._path.is_symlink() or system.is_owner_only(self._path)):
+                system.restrict_to_owner(self._path)
         return found.st_size - found.st_size % RELAY_ID_SIZE

@@ -21,7 +21,8 @@ ROLE-usage.db*              the traffic in each month, and room for its total on
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
 daemon.log                  what the daemon has said since `open` last started it
 hashes/                     hashes of shared files, so that they need not be read again; it may be deleted
-fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
+fixity/                     notes of repairs, marks of lost inventories, and earlier releases' baselines
+fixity.log                  every check and repair
 fixity.copies               the entries that were written to other logs of checks, for the daemon to read
 fixity.damage               when the daemon first saw that a log of checks was unreadable, or had a torn end
 fixity.order                the number of the last entry in any log of checks
@@ -66,10 +67,12 @@ FILES_TRIED_FOR_ROOM = 8
 # Lanternfish's own entries in a home, which may be a folder that its owner also uses for other things.
 _OWN_ENTRY = re.compile(
     r"""(
-        (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays|-guards)?-reserve\d)?
-        | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
-        | exclusions\.(place|trusted) | stamp\.spare\d | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
-        | bans\.txt | fixity(\.log|\.order)? | disk-[0-9a-f]+ | volunteer(\.json)?
+        (library|user|relay|directory|catalogues)(-usage)?\.db(-[-a-z0-9]+)?
+        | (catalogue|catalogue-working|relay|directory)\.key(\.sum)? | catalogue\.moving
+        | exclusions\.(key|place|trusted|unproven|sandboxed) | exclusions-lost | witness-of-record
+        | stamp\.spare\d | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+ | \.draft-[-.a-z0-9]+
+        | fixity(\.(log|copies|damage|order))? | (library|progress|checks)\.json | library\.reserve
+        | bans\.txt | disk-[0-9a-f]+ | volunteer(\.json)? | seeds-(hidden|public) | format | settings\.toml
         | hashes | previews | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
     re.VERBOSE,

@@ -22,6 +22,7 @@ from lanternfish.store.disk import Disk, EntryKind, FileStat, examine_files, joi
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, StoreError, hash_pieces, read_or_empty_if_damaged
 
 _CACHE_NAME_CHARACTERS = 32
+_EMPTY_CACHE_BYTES = HASH_SIZE + len(msgspec.msgpack.encode({}))
 _MIN_NAMES_WORTH_A_LISTING = 1000  # Looking up this many takes as long as listing the largest of caches.
 
 
@@ -91,6 +92,13 @@ def cached_paths_overlapping(disk: Disk, cache: Path, root: Path, manifest: Mani
 
 def has_cached_hashes(disk: Disk, cache: Path, root: Path) -> bool:
     return disk.stat(hash_cache_path(cache, root, ".files")) is not None
+
+
+def names_of_caches(disk: Disk, cache: Path) -> set[str]:
+    """Returns the hash of each path that has a cache, unless a move has emptied that."""
+    names = [one for one in disk.list_folder(cache) if one.endswith(".files")] if disk.stat(cache) else []
+    found = disk.examine(cache, names)
+    return {name.removesuffix(".files") for name, entry, _ in found if entry.size != _EMPTY_CACHE_BYTES}
 
 
 def move_cached_hashes(disk: Disk, cache: Path, roots: Mapping[Path, Path]) -> None:

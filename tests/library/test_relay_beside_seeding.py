@@ -1,0 +1,32 @@
+"""A home's relay never runs unless its owner wants it now, and never beside hidden seeding."""
+
+import pytest
+
+from lanternfish.library.library import Library
+from lanternfish.library.restores import confirm_home
+from lanternfish.library.volunteering import Volunteer, load_terms, store_terms
+from lanternfish.runtime import Home, Refused
+from tests.client.restoring import copy_of, put_back
+from tests.library.rig import change_kind, offer
+from tests.store.rig import put
+
+
+@pytest.fixture
+def home(tmp_path):
+    """A home that has shared publicly, and volunteers."""
+    offer(put(tmp_path / "leaflets", {"a": b"leaflet"}), home := tmp_path / "home", public=True)
+    store_terms(Library(Home(home), for_daemon=True), Volunteer(upload=10**6))
+    return home
+
+
+def test_a_restored_home_that_is_confirmed_before_its_daemon_starts_has_no_relay(tmp_path, home):
+    assert load_terms(Library(Home(home), for_daemon=True).home)
+    put_back(copy_of(home, tmp_path / "backups/home"), home)
+    assert confirm_home(Library(Home(home))).confirmed
+    assert not load_terms(Home(home))
+
+
+def test_a_home_that_is_made_a_hidden_one_seeds_nothing_beside_its_relay(tmp_path, home):
+    change_kind(home, "hidden")
+    with pytest.raises(Refused, match="runs a relay"):
+        offer(put(tmp_path / "testimony", {"a": b"testimony"}), home)
