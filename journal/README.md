@@ -145,6 +145,7 @@ If you read only a few entries, read these five:
 | [Hundreds of mirrors](many-mirrors.md) | How do they all announce one catalogue without bidding, and hear of a takedown in a minute? |
 | [Readers and small mirrors](small-mirrors.md) | Do readers make use of many small mirrors, and what keeps the slowest from gaining more? |
 | [Calling mirrors, and switching off](calls.md) | How do full mirrors come to a crowd, and how does a publisher learn what they hold? |
+| [What a mirror holds](what-a-mirror-holds.md) | How is a kept collection updated on a nearly full disk, and where do previews fit? |
 
 ## The application
 

@@ -205,6 +205,12 @@ class MemoryDisk:
                 folder.children[path.name], self._moved[inode] = inode, None
         return self.can_exchange
 
+    def link(self, original: Path, new: Path) -> None:
+        self._change("link", new)
+        if self._find(new):
+            raise _error(errno.EEXIST, new)
+        self._create(new, EntryKind.FILE).content = self._get(original).content
+
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         self._change("replace_with_hard_link", copy)
         self._get(copy).content = self._get(original).content

@@ -76,3 +76,21 @@ def test_a_mirror_says_why_it_cannot_open_its_copies(owner, reader, published, m
     reader.start()
     reader.sim.run(20)
     assert os.strerror(errno.EIO) in reader.call("summary", id=id)["waiting"]["cause"]
+
+
+@pytest.mark.parametrize("is_lost_first", [True, False])
+def test_a_read_only_copy_that_lacks_a_file_is_not_counted(
+    world, owner, reader, published, monkeypatch, is_lost_first
+):
+    id = reader.do("mirror", link=published[0], to=str(folder := reader.folder / "mirror"))["id"]
+    owner.kill(), reader.kill()
+    file = next(folder.glob("*/film/*"))
+    refuse(monkeypatch, folder, errno.EROFS, ["lock", "write", "make_folder", "open_database"])
+    if is_lost_first:
+        file.unlink()
+    reader.start()
+    world.sim.run(30)
+    assert bool(reader.client.transfers[id].goal_reached) != is_lost_first
+    file.unlink(missing_ok=True)
+    world.sim.run(80)
+    assert reader.call("summary", id=id)["verified_bytes"] == 0

@@ -16,8 +16,8 @@ import pytest
 
 from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lanternfish import system
-from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.invitation import Invitation
+from lanternfish.archive.mirror_notes import MirrorNotes
 from lanternfish.directory import Network
 from lanternfish.library.joining import join_by_invitation
 from lanternfish.library.library import Library
@@ -784,7 +784,7 @@ def test_a_limit_that_an_earlier_release_raised_is_shown_and_can_be_raised_again
 
 
 def test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded(reader, enlarged):
-    with mock.patch.object(MirrorFolder, "record_limit", side_effect=OSError(errno.ENOSPC, "full")):
+    with mock.patch.object(MirrorNotes, "record_limit", side_effect=OSError(errno.ENOSPC, "full")):
         reader.do("mirror", **enlarged[0], disk=SMALL_DISK_BYTES)
     assert copies_in(reader) == 1
 
@@ -793,7 +793,7 @@ def test_a_limit_that_could_not_be_recorded_at_first_is_recorded_later(reader, e
     asked, backup = enlarged
     [limit] = reader.folder.glob("m/.mirror/*.limit")
     limit.write_text(f"{SMALL_DISK_BYTES}\n")
-    with mock.patch.object(MirrorFolder, "record_limit", side_effect=OSError(errno.ENODEV, "unplugged")):
+    with mock.patch.object(MirrorNotes, "record_limit", side_effect=OSError(errno.ENODEV, "unplugged")):
         reader.do("mirror", **asked, disk=10**10)
         reader.sim.run(20)
     reader.sim.run(10)

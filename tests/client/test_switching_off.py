@@ -2,11 +2,17 @@
 
 import pytest
 
+from lab.rigs.documents import scan
 from lab.rigs.mirrors import FOLDER, Mirror, Publisher
 from lab.world import Original
 from lanternfish.archive import custody
 from lanternfish.archive.copies import mirrored_copy_folder
+from lanternfish.client.tasks import companions
+from lanternfish.client.tasks import publish as publishing
 from lanternfish.runtime import Refused
+from tests.client.test_described_files import SHEET, TITLES, publish, titles_at
+from tests.client.test_previews import previewed_at
+from tests.store.rig import put
 
 MAPS, TALK = Original.make("maps", [300_000]), Original.make("talk", [20_000])
 LAPSE_S = custody.REPORT_LIFETIME_INTERVALS * custody.NAMED_REPORT_INTERVAL_S
@@ -86,3 +92,64 @@ def test_a_mirror_deletes_no_copy_that_its_publisher_still_counts_on(world, publ
 def test_a_wrong_name_is_refused(owner, params):
     with pytest.raises(Refused, match="mirror"):
         owner.call("name_mirror", **params)
+
+
+def rely_on(owner, reader, link, **terms):
+    id = reader.call("mirror", link=link, to=str(reader.folder / "mirror"), **terms)["id"]
+    owner.sim.run(1)
+    owner.call("name_mirror", name=reader.call("summary", id=id)["mirror_name"])
+    return id
+
+
+def has_said_mirrored(daemon):
+    return any(one["event"] == "mirrored" for one in daemon.events)
+
+
+@pytest.mark.parametrize("terms", [{}, {"disk": 10**8, "keep": ["maps"]}])
+def test_neither_end_is_content_before_the_mirror_has_the_previews(world, owner, reader, terms):
+    maps = put(owner.folder / "maps", {"quay.tif": scan(1)})
+    link = owner.do("publish", paths=[str(maps)], title="Harbour")["link"]
+    [made] = owner.home.glob("previews/*")
+    made.rename(aside := owner.folder / "aside")  # The publisher can send the original, and nothing else.
+    id = rely_on(owner, reader, link, **terms)
+    found = owner.call("mirrors", patience=110)
+    assert not found["safe"] and "lack previews" in found["message"] and not has_said_mirrored(reader)
+    assert "previews of maps" in reader.call("summary", id=id)["waiting"]["cause"]
+    aside.rename(made)
+    owner.start()
+    assert owner.call("mirrors", patience=110)["safe"] and previewed_at(reader) == {"quay.tif.jpg"}
+    assert has_said_mirrored(reader) and not reader.call("summary", id=id)["waiting"]
+
+
+def test_neither_end_is_content_before_the_mirror_has_the_descriptions(world, owner, reader, monkeypatch):
+    async def fail(*_):
+        return "nobody who has them has answered"
+
+    with monkeypatch.context() as patch:
+        patch.setattr(companions, "fetch_descriptions", fail)
+        rely_on(owner, reader, publish(owner, csv=SHEET))
+        assert not owner.call("mirrors", patience=60)["safe"] and not has_said_mirrored(reader)
+    assert owner.call("mirrors", patience=110)["safe"] and titles_at(reader) == TITLES
+    assert has_said_mirrored(reader)
+
+
+def test_it_is_not_safe_while_a_further_edition_is_being_prepared(world, publisher, tmp_path, monkeypatch):
+    async def slowly(task, collections):
+        await task.host.sleep(100)
+
+    named_mirror(world, publisher, tmp_path / "mirror")
+    monkeypatch.setattr(publishing, "make_previews", slowly)
+    publisher.call("publish", keep=True, paths=[str(put(publisher.folder / "talk", TALK.files))])
+    found = wait_for(publisher, lambda found: found["named_collections"])
+    assert not found["safe"] and "being prepared" in found["message"]
+    assert wait_for(publisher, lambda found: found["safe"], 200)["collections"] == 2
+
+
+def test_an_empty_edition_is_safe_once_a_named_mirror_has_it(world, publisher, tmp_path):
+    mirror = named_mirror(world, publisher, tmp_path / "mirror")
+    mirror.machine.pause()
+    publisher.agree("publish", keep=True, without=[str(publisher.folder / "maps")])
+    assert not publisher.call("mirrors", patience=20)["safe"]
+    mirror.machine.resume()
+    found = publisher.call("mirrors", patience=100)
+    assert found["safe"] and found["named"][0]["has_followed"] and not mirror.serves(MAPS)

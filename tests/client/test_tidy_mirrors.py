@@ -1,8 +1,14 @@
 """An operator prunes a mirror, names what it is to keep, and sees what it has served."""
 
+from pathlib import Path
+
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.runtime import Refused
+from lanternfish.store import download_saved_at_path
+from tests.client.restoring import back_up, restore
+from tests.client.test_saved_downloads import checked
 from tests.store.rig import put
 
 FILES = {"tape": b"tape" * 1000, "names": b"names", "notes": b"notes"}
@@ -77,3 +83,47 @@ def test_a_new_mirror_serves_an_allowed_earlier_link_once_its_publisher_may_swit
     later = type(owner)(world, owner.folder.with_name("later"))
     assert later.do("get", link=old, to=str(later.folder))["saved"]
     assert reader.call("summary", id=mirror["id"])["served_bytes"] == sum(map(len, FILES.values()))
+
+
+def prune(daemon, terms):
+    return daemon.call("prune", **terms, confirm=daemon.call("prune", **terms)["code"])
+
+
+def test_what_was_pruned_leaves_the_copys_record(reader, mirror):
+    [old] = prune(reader, mirror)["copies"]
+    copy = download_saved_at_path(Path(old["path"]))
+    assert sorted(copy.path_of(file).name for file in copy.files) == ["names", "notes"]
+    assert checked(reader, old["path"])["intact"]
+
+
+def test_a_pruned_edition_is_rebuilt_from_the_current_copy_once_it_is_allowed(world, owner, reader, mirror):
+    [old] = prune(reader, mirror)["copies"]
+    link = str(download_saved_at_path(Path(old["path"])).manifest.uri)
+    owner.agree("publish", keep=True, allow_editions=[link])
+    world.sim.run(30)
+    owner.kill()
+    reader.do("mirror", **mirror)
+    later = SimulatedDaemon(world, owner.folder.with_name("later"))
+    assert later.do("get", link=link, to=str(later.folder))["saved"]
+
+
+def test_pruning_names_the_old_copies_that_it_may_not_delete(world, reader, mirror):
+    reader.kill()
+    second = SimulatedDaemon(world, reader.folder.with_name("second"))
+    second.do("mirror", **mirror)
+    found = second.call("prune", **mirror)
+    [old] = found["passed_over"]
+    assert not found["copies"] and Path(old["path"], "names").exists() and "another home" in old["message"]
+
+
+def test_a_restored_home_prunes_nothing_before_it_has_caught_up_with_the_folder(world, owner, reader, mirror):
+    reader.call("pause", id=mirror["link"])
+    backup = back_up(reader)
+    reader.call("resume", id=mirror["link"])
+    put(owner.folder / "papers", {"notes": b"later"})
+    owner.agree("publish", keep=True)
+    world.sim.run_until(lambda: files_in(reader).count("tape") == 3, 60, step=1)
+    world.sim.run(5)
+    restore(reader, backup)
+    with pytest.raises(Refused, match="later edition"):
+        reader.call("prune", **mirror)

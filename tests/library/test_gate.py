@@ -21,7 +21,7 @@ from tests.store.rig import put
 SOURCE = Path(lanternfish.__file__).parent
 # Each module above the node that starts to seed, how often it does, and the module that asks the gate for it.
 WAYS_TO_PEERS = {
-    "client/tasks/previews.py": (1, "client/tasks/mirror.py"),  # Only those of copies that it seeds.
+    "client/tasks/mirrored_companions.py": (2, "client/tasks/mirror.py"),  # Only for copies that it seeds.
     "client/seeds.py": (2, "client/seeds.py"),
     "client/anthologies.py": (1, "client/seeds.py"),  # An anthology serves only its members' open seedings.
     "client/tasks/companions.py": (1, "client/tasks/mirror.py"),

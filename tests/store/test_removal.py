@@ -58,6 +58,7 @@ MAY_OVERWRITE = MAY_DELETE | {
     "archive/copies.py": "a mirror's marks",
     "archive/edition_cache.py": "the pointer beside a mirror's copy of an edition",
     "archive/editions.py": "a mirror's notes",
+    "archive/mirror_notes.py": "a mirror's notes",
     "archive/previews.py": "the cache in the home",
     "cli/desktop.py": "the daemon's log",
     "daemon/bookmark.py": "the files in the home that hand an address to a browser",

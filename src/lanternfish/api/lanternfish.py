@@ -254,8 +254,11 @@ class Lanternfish:
 
         Only the parts that are read are fetched, with some read-ahead.
         """
+        return self._open(link, path, self._timeout_s)
+
+    def _open(self, link: str, path: str | None, patience: float) -> RemoteFile:
         found = self._resolve(link)
-        view = View(str(next(self._views)), found.link, self._timeout_s)
+        view = View(str(next(self._views)), found.link, min(patience, self._timeout_s))
         with _as_python_errors():
             finish = partial(self._node.finish, self._node.open(view))
         return RemoteFile(self._ask, view, "/".join(filter(None, [found.path, path])) or None, finish)
@@ -303,7 +306,7 @@ class Lanternfish:
 
         found = self._resolve(link)
         path = "/".join(filter(None, [found.path, path]))
-        return read_preview(self._database, self.open, found.link, path, "large" if large else "thumbnail")
+        return read_preview(self._database, self._open, found.link, path, "large" if large else "thumbnail")
 
     def _await_catalogues(self) -> None:
         def awaited() -> list[str]:

@@ -1,8 +1,9 @@
 """One file of a collection, read from the network as if it were on disk."""
 
+import contextlib
 import io
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -57,12 +58,27 @@ class RemoteFile(io.RawIOBase):
             return self._fill(memoryview(buffer).cast("B"))
 
     def readall(self) -> bytes:
-        with self._lock:
+        with self._all_or_nothing():
             return super().readall()
 
     def readline(self, size: int | None = -1, /) -> bytes:
-        with self._lock:
+        with self._all_or_nothing():
             return super().readline(size)
+
+    def readlines(self, hint: int = -1, /) -> list[bytes]:
+        with self._all_or_nothing():
+            return super().readlines(hint)
+
+    @contextlib.contextmanager
+    def _all_or_nothing(self) -> Iterator[None]:
+        """A call that raises returns no bytes, so it must not move the position."""
+        with self._lock:
+            start = self._position
+            try:
+                yield
+            except BaseException:
+                self._position = start
+                raise
 
     def _fill(self, target: memoryview) -> int:
         self._require_open()

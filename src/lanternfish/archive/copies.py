@@ -6,7 +6,6 @@
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID but did not make it, so none may delete it
     DIR/.mirror/CATALOGUE-ID.leaving   the publisher has verified every piece, and deletion has begun
     DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
-    DIR/.mirror/CATALOGUE.limit        the disk limit that was last requested, which outlasts a home's restore
     DIR/.mirror/CATALOGUE.allHOME      that home mirrors the catalogue without a limit, so no other may delete
 
 A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
@@ -20,14 +19,16 @@ the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 
 import contextlib
 import hashlib
-import math
 import os
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
+from lanternfish.archive.editions import link_unchanged_files, unchanged_files
+from lanternfish.archive.mirror_notes import MirrorNotes
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import (
@@ -52,7 +53,7 @@ from lanternfish.store.removal import (
     remove_if_empty,
 )
 from lanternfish.store.saved import DownloadRecord, download_records_in_folder
-from lanternfish.store.source import REPAIR_FOLDER_PREFIX, REPLACED_FILES_FOLDER
+from lanternfish.store.source import REPAIR_FOLDER_PREFIX, REPLACED_FILES_FOLDER, read_or_empty_if_damaged
 from lanternfish.store.unfinished import drafts_in_folder, trim_draft
 
 PENDING_DELETION_SUFFIX = ".withdrawn"
@@ -64,6 +65,11 @@ _LEAVING = ".leaving"
 _REPAIRED = "-repaired"  # Not a suffix, so that it does not count among the markers of the copy.
 _DISCARDED = REPAIR_FOLDER_PREFIX + "discarded"
 _APART = Path(STAGING_FOLDER, "apart")
+
+NOT_OURS = "this mirror did not create the copy, or another mirror serves it too"
+HELD_BY_ANOTHER_HOME = (
+    "another home mirrors this catalogue there without a limit. If it no longer does, delete {}"
+)
 
 FILE_OVERHEAD_BYTES = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
 DOWNLOAD_OVERHEAD_BYTES = (
@@ -133,13 +139,22 @@ class MirroredCopy:
     size: int  # The disk space in bytes that the copy uses when it is complete.
     whole: bool
     ours: bool  # Whether this mirror created the copy, and so may delete it.
+    name: str = ""
+    content_bytes: int = 0
+    saved_at: int = 0
 
 
 class MirrorFolder:
     """The collections that one catalogue's mirror keeps, in a folder that other mirrors may also use."""
 
     def __init__(
-        self, disk: Disk, folder: Path, catalogue: CatalogueUri, limit: int | None = None, home: str = ""
+        self,
+        disk: Disk,
+        folder: Path,
+        catalogue: CatalogueUri,
+        limit: int | None = None,
+        home: str = "",
+        keep: Iterable[str] = (),
     ) -> None:
         """A download is refused if it would take the total size of the copies above `limit` bytes.
 
@@ -150,39 +165,31 @@ class MirrorFolder:
         self._marks = folder / _MARKS
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
         self._quota = DiskQuota(limit)
-        self._measured: dict[ShareUri, int] = {}  # What each copy would take if it shared no file.
+        self._measured: dict[ShareUri, MirroredCopy] = {}  # What each copy would take if it shared no file.
         self.refused_sizes: dict[ShareUri, int] = {}  # The true sizes of collections that did not fit.
+        self.other_bytes = 0  # What the mirror stores beside its copies, for which an update must leave room.
         self.held_by: Path | None = None  # At the last scan, the marker of another home's unlimited mirror.
-        self._limit, self._limit_file = limit, self._marks / f"{self.name}.limit"
+        self._limit, self.notes = limit, MirrorNotes(disk, self._marks / self.name, limit, keep)
         self._unlimited_mark = self._marks / f"{self.name}{_UNLIMITED}{home}" if home else None
-
-    def record_limit(self) -> None:
-        """Notes that the operator has just asked for this mirror's limit, or for none."""
-        content = f"{self._limit or math.inf}\n".encode()
-        self._disk.make_folder(self._marks)
-        self._disk.write(self._limit_file, 0, content, len(content))
-        for path in self._limit_file, self._marks, self._folder:
-            self._disk.sync(path)
-
-    def has_larger_recorded_limit(self) -> bool:
-        """Whether the last request was for more space than this mirror has, or may have been."""
-        try:
-            if self._limit and self._disk.stat(self._limit_file):
-                return float(self._disk.read(self._limit_file, 0, 64)) > float(self._limit)
-        except OSError:
-            return True
-        except ValueError:
-            pass
-        return False
 
     def folder_of_copy(self, uri: ShareUri) -> Path:
         return mirrored_copy_folder(uri, self._folder)
 
     def is_recorded_as_saved(self, uri: ShareUri) -> bool:
-        """Whether a copy's record says that it is saved, and the copy has not since been deleted."""
+        """Whether a copy's record says that all of it is saved, and the copy has not since been deleted."""
         place = self.folder_of_copy(uri)
-        record = self._disk.stat(place / STAGING_FOLDER / staging_folder_name(uri) / "saved")
-        return bool(record) and self._disk.list_folder(place) != [STAGING_FOLDER]
+        return self._saved_flags(uri) == {True} and self._disk.list_folder(place) != [STAGING_FOLDER]
+
+    def _saved_flags(self, uri: ShareUri) -> set[bool]:
+        """Returns True for a copy that was saved, and also False if some of its files have been pruned."""
+        entry = self._disk.stat(
+            record := self.folder_of_copy(uri) / STAGING_FOLDER / staging_folder_name(uri) / "saved"
+        )
+        return (
+            {True, b"\0" not in read_or_empty_if_damaged(self._disk, record, 0, entry.size)}
+            if entry
+            else set()
+        )
 
     def open_copy(
         self,
@@ -207,7 +214,7 @@ class MirrorFolder:
         if not disk.stat(self._mark(place)):
             self._write_mark(self._mark(place, _KEEP if self._is_occupied(place) else ""))
         return DownloadDestination(
-            uri, place, disk=disk, earlier=earlier, earlier_drafts=drafts, admit=self._admit
+            uri, place, disk=disk, earlier=earlier, earlier_drafts=drafts, admit=partial(self._admit, earlier)
         )
 
     def _write_mark(self, mark: Path) -> None:
@@ -235,8 +242,23 @@ class MirrorFolder:
                 return not all(_is_left_by_repair(name) or is_lock_or_mark(name) for name in names)
         return bool(disk.stat(place))
 
-    def _admit(self, manifest: Manifest) -> None:
-        if not self._quota.reserve(manifest.uri, size := _measure(manifest)):
+    def _admit(
+        self, find_earlier: Callable[[str], LocalCollection | None] | None, manifest: Manifest
+    ) -> None:
+        """Reserves a copy's room. Under a limit, or after a pruning, it begins with its unchanged files."""
+        uri, size, flags = manifest.uri, _measure(manifest), self._saved_flags(manifest.uri)
+        is_built_on_another = False in flags or (self._limit is not None and not flags)
+        if not (earlier := is_built_on_another and find_earlier and find_earlier(manifest.name)):
+            self._reserve(manifest, size)
+            return
+        hoped = sum(manifest.files[file].size for file in unchanged_files(self._disk, earlier, manifest))
+        self._reserve(manifest, size - hoped, self.other_bytes)
+        if (shared := link_unchanged_files(self._disk, earlier, manifest, self.folder_of_copy(uri))) < hoped:
+            self._quota.release(uri)
+            self._reserve(manifest, size - shared, self.other_bytes)
+
+    def _reserve(self, manifest: Manifest, size: int, spare: int = 0) -> None:
+        if not self._quota.reserve(manifest.uri, size, spare):
             self.refused_sizes[manifest.uri] = size
             raise StoreError(
                 f"{manifest.name} needs more room than its catalogue says, and does not fit within the"
@@ -261,23 +283,27 @@ class MirrorFolder:
                 self._recover(place)
             uri = listed.get(place)
             if uri and uri in self._measured:
-                size = measured[uri] = self._measured[uri]
+                copy = measured[uri] = self._measured[uri]
             elif (uri or self._mark(place) in marked) and (manifest := self._manifest(place)):
-                uri, size = manifest.uri, _measure(manifest)
-                measured[uri] = size
+                copy = MirroredCopy(_measure(manifest), False, False, manifest.name, manifest.total_bytes)
+                measured[uri := manifest.uri] = copy
             elif uri:
-                size = offered[uri]
+                copy = MirroredCopy(offered[uri], whole=False, ours=False)
             else:
                 continue
-            staging = place / STAGING_FOLDER / staging_folder_name(uri)
+            staging, size = place / STAGING_FOLDER / staging_folder_name(uri), copy.size
             if not self._has_data(place, staging):
                 self._delete_empty_copy(place, uri, marked)
-            else:
-                is_whole = bool(disk.stat(staging / "saved"))
-                if uri not in offered:  # It will not grow, and may be unfinished or pruned.
-                    entries = walk_folder_tree(disk, place)
-                    size = min(size, sum(entry.size + FILE_OVERHEAD_BYTES for _, entry in entries))
-                found[uri] = MirroredCopy(size, is_whole, marked == [self._mark(place)] and not self.held_by)
+                continue
+            if uri not in offered:  # It will not grow, and may be unfinished or pruned.
+                size = min(
+                    size, sum(one.size + FILE_OVERHEAD_BYTES for _, one in walk_folder_tree(disk, place))
+                )
+            saved, is_ours = disk.stat(staging / "saved"), marked == [self._mark(place)] and not self.held_by
+            is_whole = self._saved_flags(uri) == {True}
+            found[uri] = replace(
+                copy, size=size, whole=is_whole, ours=is_ours, saved_at=saved.modified if saved else 0
+            )
         self._measured = measured
         # Unlisted editions can seldom be deleted, so they pay for the files that they share with later ones.
         for uri, size in self._bytes_stored_already(sorted(found, key=offered.__contains__)).items():
@@ -405,18 +431,19 @@ class MirrorFolder:
                     if not self._has_data(place, staging):
                         destination.discard_partial_data()
 
-    def saved_copies(self) -> list[tuple[LocalCollection, bool]]:
-        """Returns this mirror's saved copies, each with whether it may delete that."""
-        found, marks = [], self._marks_by_place()
+    def saved_copies(self) -> list[tuple[LocalCollection, str | None]]:
+        """Returns this mirror's saved or pruned copies, each with any reason why it may not delete that."""
+        found, marks, other_home = [], self._marks_by_place(), self._mark_of_unlimited_mirror()
         for name, marked in marks.items():
             place = self._folder / name
             is_served = any(mark.name.startswith(self.name) for mark in marked)
-            if is_served and (manifest := self._manifest(place)) and self.is_recorded_as_saved(manifest.uri):
-                copy = LocalCollection(
-                    join_manifest_path(place, manifest.name), manifest, range(len(manifest.files))
-                )
-                found.append((copy, marked == [self._mark(place)]))
-        return [(copy, False) for copy, _ in found] if self._mark_of_unlimited_mirror() else found
+            if not (is_served and (manifest := self._manifest(place)) and self._saved_flags(manifest.uri)):
+                continue
+            if self._disk.stat(path := join_manifest_path(place, manifest.name)):
+                obstacle = None if marked == [self._mark(place)] else NOT_OURS
+                obstacle = HELD_BY_ANOTHER_HOME.format(other_home) if other_home else obstacle
+                found.append((LocalCollection(path, manifest, range(len(manifest.files))), obstacle))
+        return found
 
     def trim_stranded_copy(self, uri: ShareUri) -> None:
         """Deletes the incomplete files of a copy that is never to be finished. Its complete files stay."""
@@ -553,7 +580,7 @@ class MirrorFolder:
 
     def _require_ours(self, place: Path) -> None:
         if self._marks_by_place().get(place.name) != [self._mark(place)] or self._mark_of_unlimited_mirror():
-            raise StoreError("this mirror did not create the copy, or another mirror serves it too")
+            raise StoreError(NOT_OURS)
 
 
 def _is_left_by_repair(name: str) -> bool:

@@ -4,6 +4,8 @@ report    = mirror's key (32) | edition's version (8) | size (2) | bitset of ent
 challenge = nonce (16) | for each piece: entry (3) | piece (3)
 response  = signature (64) | for each piece: proof (16)
 verdict   = seconds until the next report (2)
+
+The entries are the edition's collections, their allowed earlier editions, and then its companions.
 """
 
 import hashlib
@@ -13,6 +15,7 @@ from functools import reduce
 from operator import or_
 from typing import Any
 
+from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, readable_fingerprint
 from lanternfish.archive.publisher import InMemoryEditionSource
 from lanternfish.host import evict_oldest_entries
@@ -37,6 +40,17 @@ def desk_of(uri: CatalogueUri) -> InMemoryEditionSource:
     return InMemoryEditionSource(b"lanternfish desk" + uri.key, "desk")
 
 
+def companions_of(catalogue: Catalogue) -> dict[str, list[int]]:
+    """Returns the links of the previews and then of the descriptions, each with its collections' places."""
+    found: dict[str, list[int]] = {}
+    for place, entry in enumerate(catalogue.collections):
+        if entry.previews:
+            found.setdefault(entry.previews.companion, []).append(place)
+    if catalogue.descriptions:
+        found[catalogue.descriptions] = [at for at, one in enumerate(catalogue.collections) if one.described]
+    return found
+
+
 def name_of_mirror(key: bytes) -> str:
     return readable_fingerprint(b"lanternfish mirror" + key)
 
@@ -53,7 +67,8 @@ def response_bytes_to_sign(desk_key: bytes, report: bytes, challenge: bytes) -> 
 class _Report:
     """The entries that one mirror has shown that it holds."""
 
-    entries: int  # A bitset.
+    entries: int  # A bitset of the collections that it holds with all that belongs to them.
+    originals: int  # And of those that it holds at all.
     since: float  # When it first held all of those.
     made_at: float
     lapses_at: float
@@ -65,22 +80,30 @@ class Custody:
     def __init__(self, sizes: Sequence[int]) -> None:
         self._sizes = sizes
         self._reports: dict[str, _Report] = {}
+        self._followers: dict[str, None] = {}
         self._totals: dict[int, int] = {}
 
     def __len__(self) -> int:
         return len(self._reports)
 
-    def accept(self, name: str, entries: int, named: Collection[str], now: float) -> int:
+    def accept(self, name: str, entries: int, originals: int, named: Collection[str], now: float) -> int:
         """Records a report whose challenge was answered. Returns the seconds until the next is due."""
         self._forget_lapsed(now)
         interval = max(MIN_STRANGER_REPORT_INTERVAL_S, SECONDS_PER_STRANGER * len(self))
         interval = NAMED_REPORT_INTERVAL_S if name in named else interval
         last = self._reports.pop(name, None)
         since = last.since if last and not entries & ~last.entries else now
-        self._reports[name] = _Report(entries, since, now, now + REPORT_LIFETIME_INTERVALS * interval)
+        self._reports[name] = _Report(
+            entries, originals, since, now, now + REPORT_LIFETIME_INTERVALS * interval
+        )
         for stranger in [one for one in self._reports if one not in named][:-MAX_STRANGERS]:
             del self._reports[stranger]
         return interval
+
+    def note_follower(self, name: str, named: Collection[str]) -> None:
+        """Records that a mirror has this edition, whatever it holds of the collections."""
+        if name in named or len(self._followers) < MAX_STRANGERS:
+            self._followers[name] = None
 
     def reject(self, name: str) -> None:
         self._reports.pop(name, None)
@@ -91,20 +114,22 @@ class Custody:
         ours = sorted(
             (one for name, one in self._reports.items() if name in named), key=lambda one: one.since
         )
-        kept, since = 0, None
+        kept, since = 0, ours[0].since if ours and not self._sizes else None
         for report in ours:
             kept, since = kept | report.entries, report.since if report.entries & ~kept else since
         held = reduce(or_, (one.entries for one in self._reports.values()), 0)
         return {
-            "safe": kept.bit_count() == len(self._sizes) > 0,
+            "safe": bool(ours) and kept.bit_count() == len(self._sizes),
             "since": since and int(since),
             "collections": len(self._sizes),
             "total_bytes": self._bytes_of(bits.lowest_n_bits(len(self._sizes))),
             "named_collections": kept.bit_count(),
             "named_bytes": self._bytes_of(kept),
+            "incomplete_collections": (reduce(or_, (one.originals for one in ours), 0) & ~kept).bit_count(),
             "held_collections": held.bit_count(),
             "held_bytes": self._bytes_of(held),
             "strangers": sum(bool(one.entries) for name, one in self._reports.items() if name not in named),
+            "followers": len(self._followers),
             "named": [self._describe_mirror(name, label) for name, label in named.items()],
         }
 
@@ -116,6 +141,7 @@ class Custody:
             "collections": report.entries.bit_count() if report else 0,
             "bytes": self._bytes_of(report.entries) if report else 0,
             "since": report and int(report.since),
+            "has_followed": name in self._followers,
             "reported": report and int(report.made_at),
         }
 

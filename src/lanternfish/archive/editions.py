@@ -15,6 +15,7 @@ import hashlib
 from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.manifest import Manifest
 from lanternfish.store import (
     STAGING_FOLDER,
     Disk,
@@ -24,10 +25,33 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.removal import DuplicateFileEvidence, delete_if_copy_exists
-from lanternfish.store.source import read_or_empty_if_damaged
+from lanternfish.store.removal import DuplicateFileEvidence, delete_if_copy_exists, make_folders
+from lanternfish.store.source import matches_merkle_root, read_or_empty_if_damaged
 
 _MAX_NOTE = 64
+
+
+def unchanged_files(disk: Disk, earlier: LocalCollection, manifest: Manifest) -> dict[int, Path]:
+    """Returns the files of a manifest that another edition should have too, each with its path there."""
+    originals = {earlier.manifest.files[file][1:]: earlier.path_of(file) for file in earlier.files}
+    found = ((at, originals.get(one[1:])) for at, one in enumerate(manifest.files) if one.size)
+    return {at: path for at, path in found if path and disk.stat(path)}
+
+
+def link_unchanged_files(disk: Disk, earlier: LocalCollection, manifest: Manifest, place: Path) -> int:
+    """Gives a download in `place` the intact files that it shares with another edition, as hard links.
+
+    Returns the bytes that the two now store together, which is none on a file system without hard links.
+    """
+    new, shared = LocalCollection(join_manifest_path(disk.resolve(place), manifest.name), manifest, ()), 0
+    with contextlib.suppress(OSError):
+        for file, original in unchanged_files(disk, earlier, manifest).items():
+            (_, size, root), path = manifest.files[file], new.path_of(file)
+            if not disk.stat(path) and matches_merkle_root(disk, original, size, root):
+                make_folders(disk, path.parent, inside=new.path.parent)
+                disk.link(original, path)
+            shared += size * disk.is_same_file(original, path)
+    return shared
 
 
 class MirrorEditionDeduplicator:
@@ -70,21 +94,14 @@ class MirrorEditionDeduplicator:
 
     def _store_once(self, earlier: LocalCollection, new: LocalCollection) -> None:
         disk, scratch = self._disk, new.path.parent / STAGING_FOLDER / "link"
-        originals = {earlier.manifest.files[file][1:]: earlier.path_of(file) for file in earlier.files}
         # A hard link has the earlier file's modification time, which must be recorded for the new edition.
         linked = {}
-        for file in new.files:
-            _, size, root = new.manifest.files[file]
-            if size and (original := originals.get((size, root))):
-                entry = disk.stat(original)
-                delete_if_copy_exists(
-                    disk,
-                    new.path_of(file),
-                    proof=DuplicateFileEvidence(size, root, original),
-                    link_via=scratch,
-                )
-                if disk.stat(new.path_of(file)) == entry:
-                    linked[file] = entry
+        for file, original in unchanged_files(disk, earlier, new.manifest).items():
+            (_, size, root), entry = new.manifest.files[file], disk.stat(original)
+            proof = DuplicateFileEvidence(size, root, original)
+            delete_if_copy_exists(disk, new.path_of(file), proof=proof, link_via=scratch)
+            if disk.stat(new.path_of(file)) == entry:
+                linked[file] = entry
         ModificationTimes(
             disk, scratch.with_name(staging_folder_name(new.manifest.uri)), new.manifest
         ).record(linked)

@@ -134,6 +134,8 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         self._random = random
         self.estimates: dict[CollectionKeyT, DemandEstimate] = {}
         self.named: Collection[CollectionKeyT] = ()  # What the operator wants held, before anything else.
+        # For a new edition, the copy that it is built on. It is chosen only together with that copy.
+        self.bases: Mapping[CollectionKeyT, CollectionKeyT] = {}
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
         self._deletable_bytes = 0.0
         self._charged: dict[CollectionKeyT, int] = {}  # What the last plan has taken from that allowance.
@@ -245,12 +247,15 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         def fill(keys: Iterable[CollectionKeyT], limit: float) -> None:
             room, crowded = limit - sum(ideal.values()), False
             for key in (key for key in keys if key not in ideal):
-                size = held.get(key, offered[key])
+                sizes = {key: held.get(key, offered[key])}
+                if (base := self.bases.get(key)) is not None and base in held and base not in ideal:
+                    sizes[base] = held[base]
+                size = sum(sizes.values())
                 # When a held copy no longer fits, add no new collections of lower value, which would displace
                 # it merely by being smaller.
                 crowded |= key in held and size > room
                 if size <= room and (key in held or not crowded):
-                    ideal[key] = size
+                    ideal.update(sizes)
                     room -= size
 
         def wanted(upload: float) -> Iterator[CollectionKeyT]:

@@ -100,11 +100,14 @@ def prune(common: CommonOptions, link: str, to: str, also: tuple[str, ...], conf
         for file in copy["last_copies"]:
             fate = "to be deleted" if file["path"] in also else "stays unless you name it with --also"
             print_result(f"  A possible last copy ({format_size(file['bytes'])}, {fate}): {file['path']}")
+    for copy in found["passed_over"]:
+        print_result(f"{copy['path']}\n  {copy['message']}")
     if confirm is None:
         if not (also or any(copy["duplicates"] for copy in found["copies"])):
-            print_notice(
-                "There is nothing that a current copy also has." if found["copies"] else "No copy is old."
-            )
+            if found["copies"]:
+                print_notice("There is nothing that a current copy also has.")
+            elif not found["passed_over"]:
+                print_notice("No copy is old.")
             return
         if not is_attended(common):
             print_notice(f"Nothing has been deleted. To go ahead, add --confirm {found['code']}")

@@ -140,8 +140,8 @@ class PlaybackPieceReader:
         for task in [one for one in self._client.transfers.values() if isinstance(one, MirrorTask)]:
             if task.may_write_to_collection(link) and (store := task.store_of(uri := ShareUri.parse(link))):
                 yield store, task.job_queue_of_copy(uri)
-            if task.previews and link in task.previews.stores:
-                yield task.previews.stores[link]
+            if previews := task.store_of_previews(link):
+                yield previews
 
     async def _find_manifest(
         self, link: str, patience: float, *, is_offline: bool = False

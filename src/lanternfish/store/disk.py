@@ -106,6 +106,9 @@ class Disk(Protocol):
     def exchange(self, one: Path, other: Path) -> bool:
         """Exchanges two names atomically. Returns False, and changes nothing, if the disk cannot."""
 
+    def link(self, original: Path, new: Path) -> None:
+        """Gives a file a second name, which must be unused, and makes the file read-only."""
+
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         """Atomically replaces `copy` with a hard link to `original`, and makes the file read-only."""
 
@@ -290,13 +293,14 @@ class LocalDisk:
     def exchange(self, one: Path, other: Path) -> bool:
         return system.exchange_paths(one, other)
 
+    def link(self, original: Path, new: Path) -> None:
+        os.link(system.to_long_path_form(original), path := system.to_long_path_form(new))
+        os.chmod(path, os.lstat(path).st_mode & 0o555)
+
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         if self.stat(scratch):
             system.remove_file_or_empty_folder(scratch)
-        os.link(system.to_long_path_form(original), system.to_long_path_form(scratch))
-        os.chmod(
-            system.to_long_path_form(scratch), os.lstat(system.to_long_path_form(scratch)).st_mode & 0o555
-        )
+        self.link(original, scratch)
         system.fsync_path(scratch.parent)
         system.rename_replacing(scratch, copy)
 

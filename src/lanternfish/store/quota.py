@@ -15,10 +15,10 @@ class DiskQuota:
         self._sizes: dict[ShareUri, int] = {}
         self._recent: set[ShareUri] = set()  # The collections that reserved space since the last recount.
 
-    def reserve(self, uri: ShareUri, size: int) -> bool:
-        """Reserves `size` bytes. Returns False if the collection is new and would exceed the limit."""
+    def reserve(self, uri: ShareUri, size: int, spare: int = 0) -> bool:
+        """Reserves `size` bytes. Returns False if the collection is new, and would not leave `spare`."""
         with self._lock:
-            fits = self._limit is None or sum(self._sizes.values()) + size <= self._limit
+            fits = self._limit is None or sum(self._sizes.values()) + size + spare <= self._limit
             if not fits and uri not in self._sizes:
                 return False
             self._sizes[uri] = size

@@ -196,15 +196,17 @@ def require_supported_staging_format(disk: Disk, staging: Path) -> None:
         )
 
 
-def record_saved_files(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
+def record_saved_files(
+    disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int], *, is_saved: bool = True
+) -> None:
     """Records which files are saved, with one byte per file.
 
-    Bytes only ever change from 0 to 1, so a partly completed write is harmless.
+    Files are marked once they are in place, and unmarked before they go, so a partial write is harmless.
     """
     path, count = staging / "saved", len(manifest.files)
     marks = bytearray(map(bool, read_or_empty_if_damaged(disk, path, 0, count).ljust(count, b"\0")))
     for file in files:
-        marks[file] = 1
+        marks[file] = is_saved
     disk.write(path, 0, bytes(marks), count)
     disk.sync(path)
     disk.sync(staging)

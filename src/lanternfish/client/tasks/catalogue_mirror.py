@@ -8,38 +8,37 @@ seeded. While it may have missed such a removal, the mirror is dark: it serves n
 import contextlib
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from itertools import filterfalse
 from pathlib import Path
-from typing import Any
 
-from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, Previews
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.editions import MirrorEditionDeduplicator
+from lanternfish.archive.kept import KeptCollections
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
-from lanternfish.archive.pointer import CatalogueUri, format_version_date, unix_time_of_version
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.read_only_copy import UNWRITABLE_ERRORS, ReadOnlyCopy
 from lanternfish.client.anthologies import MirrorAnthology
-from lanternfish.client.events import (
-    Event,
-    MirrorFollowsNewEdition,
-    MirrorUpToDate,
-    WaitingEvent,
-)
+from lanternfish.client.events import Event, WaitingEvent
 from lanternfish.client.task import close_on_exit
+from lanternfish.client.tasks import mirror_events
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error, wait_until_writable
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
+from lanternfish.client.tasks.mirrored_companions import (
+    MIRRORED_PREVIEWS_FOLDER,
+    DescriptionsPasser,
+    MirroredCompanions,
+)
 from lanternfish.client.tasks.mirrored_copy import ServedTotal, home_mark, job_queue_of, watch_saved_copy
 from lanternfish.client.tasks.reporting import Reporter
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.library.wording import MAX_NAMES_SHOWN
-from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.manifest.names import composed
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.service import MIRRORED
 from lanternfish.runtime.errors import Refused
@@ -52,7 +51,6 @@ from lanternfish.store import (
     downloads_saved_in_folder,
     staging_folder_name,
 )
-from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import Download
 
 MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
@@ -94,8 +92,8 @@ class CatalogueMirror:
         shared_among: SharedCopyFinder | None = None,
         note_copy: Callable[[Path], None] = lambda staging: None,
         note_origin: Callable[[str], None] = lambda link: None,
-        pass_on_descriptions: Callable[[Catalogue, Callable[[], bool]], Coroutine[Any, Any, None]]
-        | None = None,
+        using_reserve: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
+        pass_on_descriptions: DescriptionsPasser | None = None,
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
@@ -106,15 +104,12 @@ class CatalogueMirror:
         self.skipped: dict[str, str] = {}  # The names of those collections, by link.
         self._is_private = is_private
         self._has_private_file = has_private_file
-        self._make_room, self._keep = make_room, keep
+        self._make_room, self.kept = make_room, KeptCollections(keep if limit else ())
         self._note_copy = note_copy
         self._note_origin = note_origin
-        self._pass_on_descriptions = pass_on_descriptions
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
-        self.previews: dict[ShareUri, Previews] = {}  # Of those that have any.
         self.listed: Sequence[ShareUri] = ()  # The same, in the order of reports to the publisher.
         self.followed_version = 0
-        self.unknown_names: list[str] = []  # Those in `keep` that the edition does not list.
         self.served = ServedTotal()
         self._optional: set[ShareUri] = set()  # The earlier editions that it lacks. Perhaps everybody does.
         self._called: set[ShareUri] = set()  # The unfinished collections for which a crowd is waiting.
@@ -145,7 +140,7 @@ class CatalogueMirror:
         # The wanted collections that have no task yet, and those whose task has never had a slot.
         self._without_keeper: deque[ShareUri] = deque()
         self._before_first_turn: dict[ShareUri, None] = {}
-        self._copies = MirrorFolder(disk, folder, uri, limit, home_mark(user.host, uri))
+        self._copies = MirrorFolder(disk, folder, uri, limit, home_mark(user.host, uri), keep)
         self._subscriptions = subscriptions
         self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (
@@ -166,15 +161,19 @@ class CatalogueMirror:
             public=public,
             job_queue=editions_queue,
         )
-        self._unstored = UnstoredEditionReader(user, self._subscriber, subscriptions)
+        self._unstored = UnstoredEditionReader(user, self._subscriber, subscriptions, using_reserve)
         self._news = self._subscriber.news
         self._earlier: dict[ShareUri, CatalogueEntry] = {}
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         # Saved copies are opened apart, or they would wait for every collection that has no seeder.
         self._opening_slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         self._permit = MirrorPermit(user.host, self._subscriber, lambda: (self._edition() or (0,))[0])
-        self.may_serve = self._permit.may_serve
-        self.reporter = Reporter(user, self._subscriber, self)
+        self.may_serve: Callable[[], bool] = self._permit.may_serve
+        previews = folder / MIRRORED_PREVIEWS_FOLDER / uri.fingerprint
+        self.companions = MirroredCompanions(
+            user, self, disk, previews, self._news, report, pass_on_descriptions
+        )
+        self.reporter: Reporter = Reporter(user, self._subscriber, self)
         self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
         self._is_closed = False  # Whether it has been dark for so long that its collections have no tasks.
         self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
@@ -182,26 +181,31 @@ class CatalogueMirror:
 
     @property
     def downloads(self) -> list[Download]:
-        """Those of collections and of editions that are under way."""
-        return [*self.arriving.values(), *self._subscriber.arriving]
+        """Those of collections, previews and editions that are under way."""
+        return [*self.arriving.values(), *self.companions.arriving, *self._subscriber.arriving]
+
+    @property
+    def own_wait(self) -> WaitingEvent | None:
+        """Why the mirror is not complete, if no collection's download can say so."""
+        return (self._curator and self._curator.waiting) or self.companions.waiting
 
     @property
     def saved_and_wanted_bytes(self) -> tuple[int, int]:
         """The bytes that are stored of the collections that are wanted, and their total size."""
-        sizes = {
-            uri: self._sizes.get(uri, self._items[uri].bytes)
-            for uri in self._wanted
-            if uri in self._items and uri not in self._optional
-        }
+        needed = (uri for uri in self._wanted if uri in self._items and uri not in self._optional)
+        sizes = {uri: self._sizes.get(uri, self._items[uri].bytes) for uri in needed}
         whole = self._unchecked.union(self.saved)
-        parts = self._stored_bytes | {
-            uri: one.verified_bytes for uri, one in self.arriving.items() if one.store
-        }
+        arriving = {uri: one.verified_bytes for uri, one in self.arriving.items() if one.store}
+        parts = self._stored_bytes | arriving
         begun = sum(min(size, sizes.get(uri, 0)) for uri, size in parts.items() if uri not in whole)
         return begun + sum(sizes.get(uri, 0) for uri in whole), sum(sizes.values())
 
     @property
     def is_complete(self) -> bool:
+        return self.has_all_originals and self.companions.is_complete
+
+    @property
+    def has_all_originals(self) -> bool:
         if not self._wanted and self._curator and self._curator.is_empty_handed:
             return False
         optional = sum(uri in self._wanted for uri in self._optional)
@@ -246,13 +250,10 @@ class CatalogueMirror:
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             parts.spawn(self.reporter, self.reporter.run())
+            parts.spawn(self.companions, self.companions.run(lambda: self.reporter.summonses))
             while edition := self._edition():
-                with TaskGroup(self._host) as companions:
-                    if self._pass_on_descriptions and edition[1].descriptions:
-                        companions.spawn(
-                            "descriptions", self._pass_on_descriptions(edition[1], self._permit.may_serve)
-                        )
-                    await self._follow(*edition)
+                with TaskGroup(self._host) as of_edition:
+                    await self._follow(*edition, of_edition)
             raise StoreError("the home's record of this catalogue has gone")
 
     @property
@@ -319,9 +320,6 @@ class CatalogueMirror:
                 self._without_keeper = deque(one for one in self._without_keeper if one != uri)
                 self._keepers.spawn(uri, self._keep_copy(uri))
 
-    async def retract(self, uri: ShareUri) -> bool:
-        return await self.reporter.retract(uri)
-
     def _start_keepers(self) -> None:
         room = 0 if self._is_closed else MAX_QUEUED_MIRROR_DOWNLOADS
         while self._without_keeper and len(self._before_first_turn) < room:
@@ -339,7 +337,7 @@ class CatalogueMirror:
             else None
         )
 
-    async def _follow(self, version: int, catalogue: Catalogue) -> None:
+    async def _follow(self, version: int, catalogue: Catalogue, group: TaskGroup) -> None:
         """Mirrors the collections in one edition, and returns when another edition has arrived."""
 
         def is_replaced() -> bool:
@@ -363,31 +361,28 @@ class CatalogueMirror:
         self._items = dict(zip(self.listed, catalogue.collections, strict=False))
         self._optional = {uri for uri in lacking if uri not in self._items and uri not in self.saved}
         self._earlier, self.followed_version = earlier, version
-        self.previews = {uri: item.previews for uri, item in self._items.items() if item.previews}
+        self.companions.follow(catalogue, self._items, group)
         self._anthology.follow(catalogue, self._items, self._host.now)
         self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
         self.links = frozenset(item.link for item in self._items.values())
         self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
         if self._curator:
-            names = {*map(composed, self._keep)}
-            named = {uri for uri, item in self._items.items() if composed(item.name) in names}
-            named -= earlier.keys()
-            self.unknown_names = sorted(names - {composed(self._items[uri].name) for uri in named})
-            self._curator.set_candidate_collections(self._items, self._subscriber.edition_bytes, named)
+            self._curator.set_candidate_collections(self._items, earlier, self._subscriber.edition_bytes)
         else:
             self.set_wanted_collections(sorted(self._items, key=lambda uri: uri not in self._unchecked))
+            self.companions.want_previews_of(self._items)
         self._permit.served_version = version
         self._news.notify()
-        message = f"Following {self.title}, which lists {len(catalogue.collections)} in all."
-        if stopped := [shown(name) for name, link in served if link not in self.links]:
-            self.withdrawal_notice = (
-                f"No longer served, since the edition of {format_version_date(version)} has withdrawn or"
-                f" replaced them: {join_truncated(stopped, MAX_NAMES_SHOWN)}."
+        stopped = mirror_events.describe_withdrawals(
+            version, [name for name, link in served if link not in self.links]
+        )
+        self.withdrawal_notice = stopped or self.withdrawal_notice
+        self._report(
+            mirror_events.for_edition(
+                self._link, version, self.title, len(catalogue.collections), stopped, self.reporter.name
             )
-            message += f" {self.withdrawal_notice}"
-        message += f" Its publisher can rely on this mirror by the name {(name := self.reporter.name)}."
-        self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message, name))
+        )
         await self._news.wait_until(lambda: is_replaced() or self.is_complete)
         while not is_replaced():
             if stands_in():
@@ -407,6 +402,7 @@ class CatalogueMirror:
         """Frees most of a stopped mirror's memory, which would otherwise await the garbage collector."""
         self._items, self._earlier, self._wanted, self._without_keeper = {}, {}, {}, deque()
         self.links, self.listed = frozenset(), ()
+        self.kept.follow({})
         self._subscriber.subscription = self._unstored.edition = None
 
     def _names_of_served_copies(self, version: int) -> list[tuple[str, str | None]]:
@@ -432,12 +428,12 @@ class CatalogueMirror:
         return {*allowed}
 
     def _report_up_to_date(self, version: int) -> None:
-        what = "All that is chosen for now" if self._curator else "Everything in this edition"
-        what += ", apart from what you excluded," if self.skipped else ""
-        message = f"{what} is saved, and is being seeded."
-        if (known := self._subscriber.subscription) and not known.has_newest_edition:
-            message += " There is a newer edition, which could not be fetched. The mirror keeps trying."
-        self._report(MirrorUpToDate(self._link, unix_time_of_version(version), message))
+        is_newest = not (known := self._subscriber.subscription) or known.has_newest_edition
+        self._report(
+            mirror_events.for_completion(
+                self._link, version, bool(self._curator), bool(self.skipped), is_newest
+            )
+        )
 
     async def _keep_copy(self, uri: ShareUri) -> None:
         while True:
@@ -455,6 +451,8 @@ class CatalogueMirror:
                     self._unchecked.discard(uri)
                 self.saved.pop(uri, None)
                 self.stores.pop(uri, None)
+            if self._curator and uri in self._copies.refused_sizes:
+                self._curator.reconsider()
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
             if uri in self._optional and not self._stored_bytes.get(uri):
                 await self._host.sleep(UNSEEDED_EDITION_RETRY_S)
@@ -480,7 +478,8 @@ class CatalogueMirror:
             self.stores[uri] = copy
             self._optional.discard(uri)
             self._news.notify()
-            await wait_until_writable(host, self.job_queue, partial(self._copies.open_copy, uri))
+            claim = partial(self._copies.open_copy, uri)
+            await wait_until_writable(host, self.job_queue, partial(copy.watch_while, claim))
         self._unchecked.add(uri)
         return True
 

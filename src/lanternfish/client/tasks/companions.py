@@ -1,12 +1,11 @@
 """Fetches the descriptions of an edition's files into the home, and serves them from there."""
 
-import contextlib
 from collections.abc import Callable
 from functools import partial
 
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.file_descriptions import MAX_DESCRIPTIONS_BYTES, PART_SUFFIX, open_descriptions
-from lanternfish.client.task import TaskContext, close_on_exit
+from lanternfish.client.task import TaskContext, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.library.gate import Gate
 from lanternfish.library.rows import document_digest
@@ -76,10 +75,14 @@ async def mirror_descriptions(
     may_quote: Callable[[str], bool],
     catalogue: Catalogue,
     may_serve: Callable[[], bool],
+    note: Callable[[bool, str | None], None],
     *,
     public: bool,
 ) -> None:
-    """Passes on an edition's descriptions, while the mirror `may_quote` every collection that they are of."""
+    """Passes on an edition's descriptions, while the mirror `may_quote` every collection that they are of.
+
+    `note` is told whether they are being served, and why they have not arrived, if they have not.
+    """
 
     allowed_by: Gate | None = None
 
@@ -92,13 +95,16 @@ async def mirror_descriptions(
     host, load, pause = client.host, client.library.database.load_document, FIRST_RETRY_S
     described, source = [one.link for one in catalogue.collections if one.described], None
     while True:
-        with contextlib.suppress(OSError, Refused):
-            if not await fetch_descriptions(client, link):
+        try:
+            if not (trouble := await fetch_descriptions(client, link)):
                 source = await host.await_blocking_job(
                     DESCRIPTIONS_JOB_QUEUE, partial(open_descriptions, catalogue, load)
                 )
+        except (OSError, Refused) as error:
+            trouble = user_message_for_error(error)
         if source:
             break
+        note(False, trouble or "the home could not keep them")
         await host.sleep(pause := min(2 * pause, MAX_RETRY_S))
     while True:
         if is_allowed():
@@ -111,5 +117,7 @@ async def mirror_descriptions(
             )
             seeding.is_reported = False
             with close_on_exit(host, seeding):
+                note(True, None)
                 await client.news.wait_until(lambda: not is_allowed())
+        note(False, None)
         await host.sleep(FIRST_RETRY_S)

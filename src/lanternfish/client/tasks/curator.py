@@ -10,18 +10,20 @@ verify every piece of its own. No other seeder counts, since none has undertaken
 
 import math
 import struct
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Protocol
 
 from lanternfish.archive.catalogue import CatalogueEntry
 from lanternfish.archive.copies import (
+    HELD_BY_ANOTHER_HOME,
     MirroredCopy,
     MirrorFolder,
     UnfinishedDeletionError,
     estimate_disk_usage_bytes,
 )
+from lanternfish.archive.kept import KeptCollections
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.events import (
     Event,
@@ -31,7 +33,9 @@ from lanternfish.client.events import (
     WaitingEvent,
 )
 from lanternfish.client.task import user_message_for_error
+from lanternfish.client.tasks.mirrored_companions import MirroredCompanions
 from lanternfish.client.tasks.one_shots import query_tallies
+from lanternfish.client.tasks.reporting import Reporter
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, Semaphore, TaskGroup, no_op_callback
 from lanternfish.manifest import Manifest, ShareUri
@@ -65,6 +69,9 @@ class MirrorDownloadControl(Protocol):
     public: bool
     job_queue: str
     saved: dict[ShareUri, Path]
+    kept: KeptCollections
+    reporter: Reporter
+    companions: MirroredCompanions
 
     @property
     def started(self) -> Collection[ShareUri]: ...
@@ -73,9 +80,6 @@ class MirrorDownloadControl(Protocol):
         """Downloads and seeds these collections, in this order, and stops all others."""
 
     def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool: ...
-
-    async def retract(self, uri: ShareUri) -> bool:
-        """Makes sure that the publisher does not count on this copy. Returns False if it still may."""
 
 
 class MirrorCurator:
@@ -112,7 +116,11 @@ class MirrorCurator:
         self._reserved = 0
         self._replaced = 0  # The bytes of damaged files that repairs have set aside.
         self._policy: MirrorPolicy[ShareUri] = MirrorPolicy(disk, user.host.random)
-        self._offered: dict[ShareUri, int] = {}
+        self.waiting: WaitingEvent | None = None
+        self._items: Mapping[ShareUri, CatalogueEntry] = {}
+        self._earlier: Collection[ShareUri] = ()
+        self._offered: dict[ShareUri, int] = {}  # The room that each needs, beyond that of its base.
+        self._true_sizes: dict[ShareUri, int] = {}  # The same, where a download has found it to be more.
         self._held: dict[ShareUri, MirroredCopy] = {}
         self._to_fetch: list[ShareUri] = []
         self._withdrawn: set[ShareUri] = set()
@@ -127,22 +135,22 @@ class MirrorCurator:
         self._has_measured = self._has_unfinished_deletion = False
 
     def set_candidate_collections(
-        self, items: dict[ShareUri, CatalogueEntry], reserved: int, named: Collection[ShareUri] = ()
+        self, items: dict[ShareUri, CatalogueEntry], earlier: Collection[ShareUri], reserved: int
     ) -> None:
-        """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
+        """Sets the collections that may be mirrored: those that the edition lists, or allows as `earlier`.
 
         `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
-        The `named` collections are taken first, and never deleted.
         """
-        self._policy.named = named
-        self._reserved = reserved
-        self._update_room()
+        self._keeper.kept.follow({uri: item for uri, item in items.items() if uri not in earlier})
         self.has_chosen &= items.keys() <= self._offered.keys()
+        self._items, self._earlier, self._reserved, self._true_sizes = items, earlier, reserved, {}
         self._new_edition.notify()
-        self._offered = {
-            uri: estimate_disk_usage_bytes(uri, item.files, item.bytes) for uri, item in items.items()
-        }
+        self._update_room()
         self._update_keeper()
+
+    def reconsider(self) -> None:
+        self.has_chosen = False
+        self._new_edition.notify()
 
     @property
     def is_empty_handed(self) -> bool:
@@ -159,7 +167,49 @@ class MirrorCurator:
         )
 
     def _update_room(self) -> None:
-        self._policy.disk = max(0, self._disk - self._reserved - self._replaced)
+        """Works out what each collection needs, and what all may take together."""
+        policy, held, items = self._policy, self._held, self._items
+        former = (uri for uri in held if held[uri].whole and (uri in self._earlier or uri not in items))
+        latest = {held[uri].name: uri for uri in sorted(former, key=lambda uri: held[uri].saved_at)}
+        self._offered, bases = {}, {}
+        for uri, item in items.items():
+            size = estimate_disk_usage_bytes(uri, item.files, item.bytes)
+            if (
+                (base := latest.get(item.name))
+                and uri not in self._earlier
+                and not (uri in held and held[uri].whole)
+            ):
+                bases[uri] = base
+                size -= min(item.bytes, held[base].content_bytes)  # Only its list of files can tell.
+            self._offered[uri] = self._true_sizes.get(uri, size)
+        policy.bases, policy.named = bases, self._keeper.kept.listed
+        # The named collections' previews come before any further collection, but displace none.
+        taken = sum(one.size for one in held.values()) + sum(
+            self._offered[uri] for uri in policy.named if uri not in held
+        )
+        policy.disk = self._room - min(
+            sum(map(self._size_of_previews, policy.named)), max(0, self._room - taken)
+        )
+
+    @property
+    def _room(self) -> int:
+        return max(0, self._disk - self._reserved - self._replaced)
+
+    def _size_of_previews(self, uri: ShareUri) -> int:
+        if not ((item := self._items.get(uri)) and item.previews):
+            return 0
+        return estimate_disk_usage_bytes(
+            ShareUri.parse(item.previews.companion), 2 * item.files, item.previews.bytes
+        )
+
+    def _previews_that_fit(self) -> dict[ShareUri, int]:
+        """Returns the collections whose previews fit in the room that originals leave, with their sizes."""
+        sizes, fitting = self._held_sizes | self._new_copies_that_fit(), {}
+        free = self._room - sum(sizes.values())
+        for uri in sorted(sizes, key=lambda uri: (uri not in self._policy.named, uri.info_hash)):
+            if 0 < (size := self._size_of_previews(uri)) <= free:
+                fitting[uri], free = size, free - size
+        return fitting
 
     async def run(self) -> None:
         host, pause = self._host, NEW_EDITION_DELAY_S
@@ -261,7 +311,21 @@ class MirrorCurator:
         shared, now = await self._shared_among(*self._held), self._host.now
         self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > now}
         others = (uri for uri, copy in self._held.items() if not copy.ours)
-        return {*others, *shared, *self._kept_until, *self._called_until, *self._policy.named}
+        # The publisher serves no collection that it has dropped, so it could not vouch for one.
+        names = {item.name for item in self._items.values()}
+        dropped = (
+            uri for uri, copy in self._held.items() if uri not in self._items and copy.name not in names
+        )
+        return {*others, *shared, *dropped, *self._kept_until, *self._called_until, *self._irreplaceable()}
+
+    def _irreplaceable(self) -> set[ShareUri]:
+        """Returns the copies of the named collections, and those on which an update is being built."""
+        held, kept = self._held, self._keeper.kept
+        whole = {uri for uri, copy in held.items() if copy.whole}
+        earlier = kept.earlier_copies({uri: copy.name for uri, copy in held.items()}, whole)
+        is_over_limit = self._free_bytes < 0
+        bases = (base for uri, base in self._policy.bases.items() if uri in held and not is_over_limit)
+        return {*kept.listed, *earlier, *bases}
 
     @property
     def _held_sizes(self) -> dict[ShareUri, int]:
@@ -276,6 +340,7 @@ class MirrorCurator:
         return MirroredCopy(self._offered[uri], whole=False, ours=True)
 
     async def _measure(self) -> bool:
+        kept, notes = self._keeper.kept, self._copies.notes
         try:
             await self._host.await_blocking_job(
                 self._keeper.job_queue, self._copies.discard_abandoned_repairs
@@ -283,17 +348,22 @@ class MirrorCurator:
             self._replaced = await self._host.await_blocking_job(
                 self._keeper.job_queue, self._copies.measure_replaced_files
             )
+            kept.recall(await self._host.await_blocking_job(self._keeper.job_queue, notes.aliases))
+            await self._host.await_blocking_job(
+                self._keeper.job_queue, partial(notes.add_aliases, kept.aliases)
+            )
             measured_for = self._offered
             found = await self._host.await_blocking_job(
                 self._keeper.job_queue, partial(self._copies.list_copies, measured_for)
             )
             self._is_limit_outdated = self._is_limit_recorded and await self._host.await_blocking_job(
-                self._keeper.job_queue, self._copies.has_larger_recorded_limit
+                self._keeper.job_queue, notes.is_request_outdated
             )
         except (OSError, StoreError) as error:
             self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))
             return False
-        self._update_room()
+        while self._copies.refused_sizes:
+            uri, self._true_sizes[uri] = self._copies.refused_sizes.popitem()
         self._stranded = {uri for uri, copy in found.items() if not (copy.whole or uri in measured_for)}
         self._called_until = {uri: at for uri, at in self._called_until.items() if at > self._host.now}
         chosen = [*self._to_fetch, *filter(self._offered.__contains__, self._held)]
@@ -301,11 +371,8 @@ class MirrorCurator:
         # Until the new choice has been made, a collection that is left out here has not been given up.
         self.has_chosen &= all(uri in self._held for uri in chosen)
         self._to_fetch = []
+        self._update_room()
         self._update_keeper()
-        while self._copies.refused_sizes:
-            uri, size = self._copies.refused_sizes.popitem()
-            if uri in self._offered:
-                self._offered[uri] = size
         self._has_measured, self._has_unfinished_deletion = True, False
         self._new_edition.notify()
         return True
@@ -321,8 +388,15 @@ class MirrorCurator:
         else:
             plan = self._policy.plan_downloads_into_free_space(offered, self._held_sizes, upload)
         self._to_fetch = plan.take
+        if plan.drop:
+            cause = (
+                f"the publisher is being asked to vouch for copies whose room is needed ({len(plan.drop):,})"
+            )
+            self._report(waiting := WaitingEvent("lookup", cause, None, self._link))
+            self.waiting = waiting
         for uri in plan.drop:
             await self._evict(uri)
+        self.waiting = None
 
     async def _trim_stranded_copies(self, offered: dict[ShareUri, int]) -> None:
         """Gives up the odd pieces of unlisted editions, but only if a listed one needs their room."""
@@ -383,7 +457,7 @@ class MirrorCurator:
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
         queue = disk_job_queue_name(uri, place)
-        if await self._shared_among(uri):  # It has been shared since the choice began.
+        if await self._shared_among(uri) or uri in self._keeper.kept.listed:  # Since the choice began.
             return None
 
         async def withdraw() -> Manifest:
@@ -396,7 +470,7 @@ class MirrorCurator:
             line = self._user.line_to_publisher(uri, is_witness, SEEDERS_TRIED_AT_ONCE)
             if not await check_availability(line, withdraw):
                 raise StoreError("the catalogue's publisher did not prove to have a complete copy")
-            if not await self._keeper.retract(uri):
+            if not await self._keeper.reporter.retract(uri):
                 raise StoreError("the catalogue's publisher counts on it, and could not be told")
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
@@ -463,6 +537,8 @@ class MirrorCurator:
         wanted = [uri for uri in wanted if uri not in self._stranded]
         if self._free_bytes < 0:  # An unfinished copy must not grow until room has been made for all of it.
             wanted = [uri for uri in wanted if self._held[uri].whole or uri in self._keeper.saved]
+        self._keeper.companions.want_previews_of(previews := self._previews_that_fit())
+        self._copies.other_bytes = self._reserved + self._replaced + sum(previews.values())
         self._keeper.set_wanted_collections([*wanted, *self._new_copies_that_fit()])
 
     @property
@@ -479,7 +555,11 @@ class MirrorCurator:
 
     def _report_holdings(self) -> None:
         sizes = {uri: copy.size for uri, copy in self._held.items()} | self._new_copies_that_fit()
-        used, unlisted = sum(sizes.values()), sum(uri not in self._offered for uri in sizes)
+        previews = self._previews_that_fit()
+        used, unlisted = (
+            sum(sizes.values()) + sum(previews.values()),
+            sum(uri not in self._offered for uri in sizes),
+        )
         message = (
             f"Keeping {len(sizes) - unlisted} of {len(self._offered)} collections,"
             f" in {(used + self._reserved + self._replaced) / self._disk:.0%} of the disk allowed."
@@ -487,20 +567,20 @@ class MirrorCurator:
         if unlisted:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+                " `lanternfish catalogue prune` shows them."
             )
+        if bare := sum(uri not in previews and bool(self._size_of_previews(uri)) for uri in sizes):
+            message += f" There is no room for the previews of {bare}."
         if lacking := sum(uri not in sizes for uri in self._policy.named):
             message += f" Of those that you named, {lacking} must wait for room or for a seeder."
         if self._is_limit_outdated:
             message += (
                 " Nothing is deleted, since the mirror was later given more space than this home remembers,"
-                " or the record of that cannot be read."
-                " Run `lanternfish catalogue mirror` again, with the size that you want."
+                " or more to keep, or the record of that cannot be read."
+                " Run `lanternfish catalogue mirror` again, with the size and the names that you want."
             )
         if mark := self._copies.held_by:
-            message += (
-                " Nothing is deleted, since another home mirrors this catalogue there without a limit."
-                f" If it no longer does, delete {mark}."
-            )
+            message += f" Nothing is deleted, since {HELD_BY_ANOTHER_HOME.format(mark)}."
         if self.is_empty_handed:
             message += " The mirror is waiting for a seeder or for room, and will choose again later."
         if self._replaced:

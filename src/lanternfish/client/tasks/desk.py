@@ -14,7 +14,7 @@ from lanternfish.archive.notices import NOTICE_NONCE_SIZE, Notice
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, SignedEditionPointer, format_version_date
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.events import CustodyChanged, Event
-from lanternfish.client.seeds import SeedingContext
+from lanternfish.client.seeds import Seed, SeedingContext
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.announcing import announce_record
 from lanternfish.client.tasks.calling import Caller
@@ -50,6 +50,7 @@ class Desk:
         self._entries = [*catalogue.collections, *catalogue.allowed_editions()]
         # For each earlier edition, the place of the collection to which it belongs.
         self._owners = [at for at, entry in enumerate(catalogue.collections) for _ in entry.earlier or ()]
+        self._companions = [*custody.companions_of(catalogue).values()]
         self._custody = custody.Custody([entry.bytes for entry in catalogue.collections])
         self._seeding: Seeding | None = None
         self._caller: Caller | None = None
@@ -58,7 +59,16 @@ class Desk:
         called = [seeding.manifest.name for seeding in (self._caller.called if self._caller else ())]
         named = self._client.choices.current_settings.named_mirrors
         found = self._custody.describe(named, self._host.unix_time(self._host.now))
+        found["pending"] = self._is_about_to_be_replaced()
+        found["safe"] &= not found["pending"]
         return found | {"calling_for": called, "message": _verdict(found)}
+
+    def _is_about_to_be_replaced(self) -> bool:
+        """Whether the owner has asked for an edition or a takedown that mirrors cannot have yet."""
+        choices = self._client.choices
+        last = choices.published_edition
+        is_last = last and last.pointer == self._edition.pointer and last.takedown != "unsigned"
+        return not is_last or any(choices.transfers[id].has_pending_request for id in choices.publications())
 
     async def run(self, tell: Callable[[Event], object], *, public: bool) -> None:
         """If the key cannot be read, it does nothing, and mirrors just keep their copies."""
@@ -102,24 +112,27 @@ class Desk:
         return signer.vouch_for_seeder(uri, seeding.key) if is_ours else b""
 
     def _listed_seedings(self, link: str) -> list[Seeding]:
+        return [seed.seeding for seed in self._listed_seeds(link) if seed.seeding]
+
+    def _listed_seeds(self, link: str) -> list[Seed]:
         seeds, choices, found = self._client.seeds, self._client.choices, []
         for root in seeds.roots_of(link):
             seed, path = seeds.get(root, link), choices.paths.get(hashed_record_key(root))
             is_listed = path and any(one.listed and one.link == link for one in path.links)
-            if is_listed and seed and seed.seeding and choices.overlaps_edition(root):
-                found.append(seed.seeding)
+            if is_listed and seed and choices.overlaps_edition(root):
+                found.append(seed)
         return found
 
     async def _hear_report(self, desk_key: bytes, mirror: Conversation) -> None:
         head = await mirror.listen(custody.CONVERSATION_PATIENCE_S)
         key, version = head.take(KEY_SIZE), head.uint(EDITION_VERSION_BYTES)
         size, claims = head.uint(custody.BITSET_SIZE_BYTES), head.read_remaining()
-        if version != self._pointer.version or size != -(-len(self._entries) // 8):
+        if version != self._pointer.version or size != -(-(len(self._entries) + len(self._companions)) // 8):
             raise BrokenOffError
         while len(claims) < size:
             claims += (await mirror.listen(custody.CONVERSATION_PATIENCE_S)).read_remaining()
         entries = int.from_bytes(claims, "little") & bits.lowest_n_bits(len(self._entries))
-        drawn = await self._draw_pieces(entries)
+        drawn, can_judge = await self._draw_pieces(entries)
         challenge = self._host.random.randbytes(custody.CHALLENGE_NONCE_SIZE)
         challenge += b"".join(number.to_bytes(custody.INDEX_BYTES) for place in drawn for number in place)
         mirror.say(challenge)
@@ -128,31 +141,50 @@ class Desk:
         if not verify_signature(key, signed, response.take(SIGNATURE_SIZE)):
             raise BrokenOffError
         name, now = custody.name_of_mirror(key), self._host.unix_time(self._host.now)
+        named = self._client.choices.current_settings.named_mirrors
+        self._custody.note_follower(name, named)
+        self._client.news.notify()
+        if not can_judge:
+            raise BrokenOffError
         if response.read_remaining() != b"".join(
             custody.proof_of(challenge, key, one) for one in drawn.values()
         ):
             self._custody.reject(name)
             raise BrokenOffError
-        named = self._client.choices.current_settings.named_mirrors
-        mirror.say(self._custody.accept(name, self._whole_among(entries), named, now).to_bytes(2))
-        self._client.news.notify()
+        originals = entries & bits.lowest_n_bits(len(self._entries) - len(self._owners))
+        whole = originals & ~self._incomplete_in(claims)
+        mirror.say(self._custody.accept(name, whole, originals, named, now).to_bytes(2))
 
-    def _whole_among(self, entries: int) -> int:
-        """A collection counts only together with those of its earlier editions that the publisher serves."""
-        first = len(self._entries) - len(self._owners)
-        whole = entries & bits.lowest_n_bits(first)
-        for place, owner in enumerate(self._owners, first):
-            seedings = self._listed_seedings(self._entries[place].link)
-            if not entries >> place & 1 and any(
-                one.is_complete and not one.has_lost_files for one in seedings
-            ):
-                whole &= ~(1 << owner)
-        return whole
+    def _incomplete_in(self, claims: bytes) -> int:
+        """Returns the collections of which a report lacks a companion, or a served earlier edition."""
 
-    async def _draw_pieces(self, entries: int) -> dict[tuple[int, int], bytes]:
+        def lacks(place: int) -> bool:
+            return not claims[place // 8] >> place % 8 & 1
+
+        first, incomplete = len(self._entries) - len(self._owners), bytearray(len(claims))
+        owners = [
+            one
+            for at, one in enumerate(self._owners, first)
+            if lacks(at) and self._may_have(self._entries[at].link)
+        ]
+        owners += (
+            one for at, some in enumerate(self._companions, len(self._entries)) if lacks(at) for one in some
+        )
+        for owner in owners:
+            incomplete[owner // 8] |= 1 << owner % 8
+        return int.from_bytes(incomplete, "little")
+
+    def _may_have(self, link: str) -> bool:
+        """Whether the publisher serves all of a link, or has yet to find out."""
+        return any(
+            seed.seeding.is_complete and not seed.seeding.has_lost_files if seed.seeding else not seed.refusal
+            for seed in self._listed_seeds(link)
+        )
+
+    async def _draw_pieces(self, entries: int) -> tuple[dict[tuple[int, int], bytes], bool]:
         """Reads random pieces of the claimed entries, with large ones as likely as they are large.
 
-        Raises BrokenOffError if there are such pieces, but the publisher can read none itself.
+        It also returns whether they can test the claim, which they cannot if none could be read.
         """
         random, drawn, has_failed = self._host.random, {}, False
         places = [at for start, count in bits.set_bit_runs(entries) for at in range(start, start + count)]
@@ -169,9 +201,7 @@ class Desk:
                     [drawn[place, piece]] = await self._client.user_node.proofs.read(seeding.source, [piece])
             except BrokenOffError:
                 has_failed = True
-        if has_failed and not drawn:
-            raise BrokenOffError
-        return drawn
+        return drawn, bool(drawn) or not has_failed
 
 
 def _verdict(found: dict[str, Any]) -> str:
@@ -184,9 +214,21 @@ def _verdict(found: dict[str, Any]) -> str:
     since = found["since"] and f" since {format_version_date(found['since'])}"
     if found["safe"]:
         return f"You can switch off now. Mirrors that you have named have held all of this edition{since}."
-    if not found["held_collections"]:
+    if found["pending"]:
+        return "Stay online. A new edition is being prepared, and no mirror can have that yet."
+    if not found["collections"]:
+        return (
+            "Stay online. No mirror that you have named has shown that it has this edition, which is empty."
+        )
+    if not (found["held_collections"] or found["incomplete_collections"]):
         return "No mirror has shown that it holds any of this edition, so readers may need this computer."
     named = f"Mirrors that you have named have held {part('named')}{since}." if since else ""
     strangers = f"With mirrors that you have not named, which may leave at any time, {part('held')} are held."
     is_more = found["held_collections"] > found["named_collections"]
-    return " ".join(filter(None, ["Readers may still need this computer.", named, strangers * is_more]))
+    lacking = found["incomplete_collections"] and (
+        f"For {found['incomplete_collections']:,} more, your mirrors have the files, but lack previews,"
+        " descriptions or an older edition."
+    )
+    return " ".join(
+        filter(None, ["Readers may still need this computer.", named, lacking, strangers * is_more])
+    )

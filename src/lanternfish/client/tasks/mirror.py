@@ -25,7 +25,6 @@ from lanternfish.client.tasks.catalogue_mirror import (
 )
 from lanternfish.client.tasks.companions import mirror_descriptions
 from lanternfish.client.tasks.mirrored_copy import job_queue_of
-from lanternfish.client.tasks.previews import PreviewMirror
 from lanternfish.client.tasks.pruning import shared_among
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.host import PathQueue, TaskGroup
@@ -59,7 +58,6 @@ class MirrorTask(TransferTask):
         self._uri = CatalogueUri.parse(self.request.link)
         # Kept after the task stops, because it knows which collections the task writes to.
         self._mirror: CatalogueMirror | None = None
-        self.previews: PreviewMirror | None = None
         self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
@@ -135,6 +133,7 @@ class MirrorTask(TransferTask):
                 make_room=self._make_room,
                 shared_among=partial(shared_among, client, real_folder),
                 keep=request.keep,
+                using_reserve=client.library.using_reserve,
                 note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
                 note_origin=partial(note_origin, client.library.database, str(self._uri)),
                 pass_on_descriptions=partial(
@@ -143,10 +142,6 @@ class MirrorTask(TransferTask):
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
-                if request.disk is None:  # Under a limit, all the room goes to originals.
-                    disk, name = MountCheckingDisk(home), self._uri.fingerprint
-                    self.previews = PreviewMirror(client.user_node, self._mirror, disk, folder, name)
-                    group.spawn("previews", self.previews.run())
                 if not is_limit_recorded:
                     group.spawn("recording the limit", self._retry_recording_limit())
                 await self._mirror.run()
@@ -165,9 +160,9 @@ class MirrorTask(TransferTask):
         transfer, request = self.transfer, self.request
         if self.resume_data.round < transfer.limit_set_in:
             disk = MountCheckingDisk(self.client.library.home)
-            copies = MirrorFolder(disk, Path(request.to), self._uri, request.disk)
+            copies = MirrorFolder(disk, Path(request.to), self._uri, request.disk, keep=request.keep)
             try:
-                await self.host.await_blocking_job(job_queue_of(self.request.to), copies.record_limit)
+                await self.host.await_blocking_job(job_queue_of(self.request.to), copies.notes.record_limit)
             except OSError:
                 return False
             self.update_resume_data(round=transfer.round)
@@ -234,7 +229,7 @@ class MirrorTask(TransferTask):
         verified, total = mirror.saved_and_wanted_bytes if mirror.knows_what_it_wants else known
         skipped = join_truncated([*map(shown, mirror.skipped.values())], 3)
         skipped_notice = skipped and f"Not mirrored, since it has a file that you excluded: {skipped}."
-        unknown = join_truncated([*map(shown, mirror.unknown_names)], 3)
+        unknown = join_truncated([*map(shown, mirror.kept.unknown_names)], 3)
         unknown_notice = unknown and f"The catalogue lists nothing called {unknown}."
         notices = repair_notice, skipped_notice, unknown_notice, mirror.withdrawal_notice, self._holdings
         self.update_resume_data(
@@ -296,6 +291,10 @@ class MirrorTask(TransferTask):
         """Returns the store of a complete copy that is being seeded."""
         store = self._mirror.stores.get(uri) if self._mirror and self.is_running else None
         return store if isinstance(store, PieceStore) else None
+
+    def store_of_previews(self, link: str) -> tuple[PieceStore, str] | None:
+        """Returns the store of a collection's whole previews, with its job queue."""
+        return self._mirror.companions.stores.get(link) if self._mirror else None
 
     def job_queue_of_copy(self, uri: ShareUri) -> str:
         return disk_job_queue_name(uri, mirrored_copy_folder(uri, Path(self.path)))
@@ -378,6 +377,8 @@ class MirrorTask(TransferTask):
             waiting = wait.summary_fields()
         elif mirror and mirror.troubles and not arriving:
             waiting = WaitingEvent("disk", next(iter(mirror.troubles.values())), None).summary_fields()
+        elif mirror and (own_wait := mirror.own_wait) and not arriving:
+            waiting = own_wait.summary_fields()
         else:
             waiting = arriving[0]["waiting"] if arriving and all(one["waiting"] for one in arriving) else None
         return {

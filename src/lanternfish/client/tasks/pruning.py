@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
+from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.pruning import Pruning
 from lanternfish.client.task import TaskContext, user_message_for_error
@@ -24,16 +25,23 @@ from lanternfish.store import LOCAL_DISK, StoreError
 
 
 async def prune(client: TaskContext, request: PruneMirror) -> dict[str, Any]:
-    def current_links() -> set[ShareUri]:
+    def current_links() -> tuple[int, set[ShareUri]]:
         with holding_whole_editions():
             known = SubscriptionTable(client.library.database).get(uri)
             if not (known and known.catalogue):
                 raise Refused("This home has no edition of that catalogue, so it cannot tell what is old.")
-            return {ShareUri.parse(link) for entry in known.catalogue.collections for link in entry.links}
+            links = (link for entry in known.catalogue.collections for link in entry.links)
+            return known.version or 0, {*map(ShareUri.parse, links)}
 
     def find_copies() -> list[ShareUri]:
         if not (found := copies.saved_copies()):
             raise Refused(f"{folder} has no copies from that catalogue. Give the mirror's own folder.")
+        held = EditionCache(LOCAL_DISK, folder, uri).find_newest_edition(holding_whole_editions)
+        if held and version < held[0].version:
+            raise Refused(
+                f"{folder} has a later edition than this home, which therefore cannot tell what is old."
+                " Start the mirror first."
+            )
         return [copy.manifest.uri for copy, _ in found]
 
     def work() -> dict[str, Any]:
@@ -56,7 +64,7 @@ async def prune(client: TaskContext, request: PruneMirror) -> dict[str, Any]:
     has_seeded = client.host.load_saved_value(SAVED_SEEDER_SECRET_KEY)
     copies = MirrorFolder(LOCAL_DISK, folder, uri, home=home_mark(client.host, uri) if has_seeded else "")
     try:
-        current = await job(CATALOGUE_JOB_QUEUE, current_links)
+        version, current = await job(CATALOGUE_JOB_QUEUE, current_links)
         spared = {*await shared_among(client, folder, await job(job_queue_of(folder), find_copies))}
         if request.confirm is None:
             return await client.host.await_reading(f"pruning {folder}", work)

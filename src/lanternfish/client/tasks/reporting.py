@@ -3,11 +3,13 @@
 import math
 from collections.abc import Coroutine, Mapping, Sequence
 from functools import partial
+from itertools import compress, count
 from typing import Any, NamedTuple, Protocol
 
 from lanternfish.archive import custody
 from lanternfish.archive.notices import CERTAIN, Notice
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, key_generation_of_version
+from lanternfish.client.tasks.mirrored_companions import MirroredCompanions
 from lanternfish.client.tasks.subscriber import CatalogueSubscriber
 from lanternfish.crypto import SigningKey, derive_key
 from lanternfish.host import Semaphore, TaskGroup, evict_oldest_entries
@@ -31,6 +33,7 @@ class ReportingMirror(Protocol):
     listed: Sequence[ShareUri]  # The entries of the edition that it follows, and then their earlier editions.
     followed_version: int
     stores: dict[ShareUri, PieceSource]  # The whole copies that it serves.
+    companions: MirroredCompanions
 
     @property
     def is_findable(self) -> bool:
@@ -61,7 +64,7 @@ class Reporter:
         self._secret = derive_key(user.host.persistent_secret(SAVED_SEEDER_SECRET_KEY), label)
         self._key = SigningKey(self._secret)
         self.name = custody.name_of_mirror(self._key.public)
-        self._summonses = 0
+        self.summonses = 0
         self._calls: dict[bytes, Notice] = {}  # Those whose collections the edition does not list yet.
         self._told = _Told(frozenset(), -math.inf)
         self._interval_s: float = custody.NAMED_REPORT_INTERVAL_S
@@ -98,7 +101,7 @@ class Reporter:
 
     def _note(self, notice: Notice) -> None:
         if not notice.is_call:
-            self._summonses += 1
+            self.summonses += 1
             self._subscriber.news.notify()
             return
         calls = self._calls.pop(notice.collection, notice), notice
@@ -117,13 +120,14 @@ class Reporter:
 
     async def _keep_reporting(self) -> None:
         def state() -> tuple[int, int, int]:
-            return self._summonses, mirror.followed_version * mirror.is_findable, len(mirror.stores)
+            held = len(mirror.stores) + len(mirror.companions.served)
+            return self.summonses, mirror.followed_version * mirror.is_findable, held
 
         host, mirror, failures, reported = self._host, self._mirror, 0, None
-        await self._subscriber.news.wait_until(lambda: self._summonses and mirror.is_findable)
+        await self._subscriber.news.wait_until(lambda: self.summonses and mirror.is_findable)
         while True:
             await host.sleep(host.random.uniform(0, CHANGE_PAUSE_FRACTION * self._interval_s))
-            failures *= reported is not None and reported[0] == self._summonses
+            failures *= reported is not None and reported[0] == self.summonses
             with await self._turns.acquire():
                 reported = state()
                 failures = 0 if await self._report() else failures + 1
@@ -146,8 +150,13 @@ class Reporter:
         listed, copies = mirror.listed, dict(mirror.stores if mirror.is_findable else {})
         whole = self._user.whole_collections()
         copies = {uri: source for uri, source in copies.items() if uri in whole}
-        claims = bytearray(-(-len(listed) // 8))
-        for place in (place for place, uri in enumerate(listed) if uri in copies):
+        links, served = mirror.companions.listed, mirror.companions.served if mirror.is_findable else ()
+        held = [
+            *(uri in copies for uri in listed),
+            *(one in served and ShareUri.parse(one) in whole for one in links),
+        ]
+        claims = bytearray(-(-len(held) // 8))
+        for place in compress(count(), held):
             claims[place // 8] |= 1 << place % 8
         report = key + mirror.followed_version.to_bytes(EDITION_VERSION_BYTES)
         report += len(claims).to_bytes(custody.BITSET_SIZE_BYTES) + claims

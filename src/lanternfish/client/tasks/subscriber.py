@@ -502,6 +502,8 @@ def as_needed_by_mirror(whole: Catalogue) -> Catalogue:
             one.files,
             one.bytes,
             earlier=one.earlier,
+            cited_as=one.cited_as,
+            id=one.id,
             described=one.described,
             previews=one.previews,
         )

@@ -4,6 +4,7 @@ An edition may withdraw a collection, and that must not wait for room.
 """
 
 import contextlib
+from collections.abc import Callable
 from functools import partial
 
 from lanternfish.archive.catalogue import MAX_CATALOGUE_BYTES, MAX_EDITION_MANIFEST_BYTES, Catalogue
@@ -29,12 +30,18 @@ _JOB_QUEUE = "unstored editions"
 class UnstoredEditionReader:
     """Stands by a mirror's subscriber, and notifies its `news` when `edition` changes."""
 
-    def __init__(self, user: UserNode, subscriber: CatalogueSubscriber, table: SubscriptionTable) -> None:
+    def __init__(
+        self,
+        user: UserNode,
+        subscriber: CatalogueSubscriber,
+        table: SubscriptionTable,
+        using_reserve: Callable[[], contextlib.AbstractContextManager[None]],
+    ) -> None:
         self.edition: tuple[int, Catalogue] | None = None  # Its version, and what a mirror needs of it.
         self._user = user
         self._host = user.host
         self._subscriber = subscriber
-        self._table = table
+        self._table, self._using_reserve = table, using_reserve
         self._read_version = 0
 
     async def run(self) -> None:
@@ -67,7 +74,14 @@ class UnstoredEditionReader:
             with holding_whole_editions():
                 self._table.store_if_newer(pointer, Catalogue.decode(document), may_add=False)
 
-        job = self._host.await_blocking_job
+        def store_pointer() -> None:
+            """With this, a restart never leads back to what the edition has withdrawn."""
+            with contextlib.suppress(OSError, Refused), self._using_reserve():
+                self._table.store_if_newer(pointer, may_add=False)
+
+        job, known = self._host.await_blocking_job, self._subscriber.subscription
+        if known and known.newest.version < pointer.version:
+            await job(_JOB_QUEUE, store_pointer)
         if stored := await job(_JOB_QUEUE, from_home):
             self._follow(*stored)
         if self._held_up() == pointer and (document := await self._fetch(pointer)):

@@ -43,11 +43,12 @@ export function MirrorFacts({ transfer: { link, path, mirror_name, served_bytes 
 }
 
 // A possible last copy goes only if its own box is ticked, so there is no box for all of them.
-function Pruning({ terms, plan: { copies, code }, onClose }) {
+function Pruning({ terms, plan: { copies, passed_over, code }, onClose }) {
   const prune = (ticked) => call("prune", { ...terms, confirm: code, also: Object.keys(ticked) });
   return html`
     <${Dialog} title=${t("prune.title")} action=${copies.length ? t("prune.confirm") : null} onSubmit=${prune} onClose=${onClose}>
-      <p>${t(copies.length ? "prune.lead" : "prune.nothing")}</p>
+      ${copies.length ? html`<p>${t("prune.lead")}</p>` : !passed_over.length && html`<p>${t("prune.nothing")}</p>`}
+      ${passed_over.map(({ path, message }) => html`<p key=${path}><bdi>${path}</bdi> <small lang="en">${message}</small></p>`)}
       ${copies.map(({ path, duplicates, last_copies }) => html`
         <div key=${path} class="stack tight">
           <p><bdi>${path}</bdi> <small>${t("prune.duplicates", { files: duplicates })}</small></p>

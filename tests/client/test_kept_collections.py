@@ -1,0 +1,141 @@
+"""A limited mirror gives up nothing that it was told to keep, and counts all that is on its disk."""
+
+import errno
+
+import pytest
+
+from lab.rigs.documents import scan
+from lanternfish.library.library import DISK_RESERVE_FILE
+from lanternfish.store import LocalDisk
+from tests.client.restoring import back_up, restore
+from tests.client.test_mirror_room import TAPE, served, used_bytes
+from tests.client.test_mirror_room import fill as fill
+from tests.client.test_previews import previewed_at
+from tests.store.rig import put
+
+LIMIT = 1_600_000
+
+
+@pytest.fixture
+def terms(owner, reader):
+    """Those of a mirror that keeps `voices`, and has no room for a second copy of it, or for `maps`."""
+    paths = [str(put(owner.folder / name, {"tape": TAPE + name.encode()})) for name in ("voices", "maps")]
+    terms = {"link": owner.do("publish", paths=paths, title="Harbour")["link"], "disk": LIMIT}
+    terms["to"] = str(reader.folder / "mirror")
+    reader.do("mirror", **terms, keep=["voices"])
+    return terms
+
+
+def watch(reader, seconds):
+    """Requires that the mirror has the kept recording all the time, within its limit."""
+    for _ in range(2 * seconds):
+        reader.sim.run(0.5)
+        tapes = [path.read_bytes() for path in reader.folder.glob("mirror/*/*/tape")]
+        assert TAPE + b"voices" in tapes and used_bytes(reader.folder / "mirror") <= LIMIT
+
+
+def notice_of(reader):
+    return reader.call("list")["transfers"][0]["notice"]
+
+
+def test_an_update_is_built_on_the_kept_copy_and_needs_room_only_for_what_is_new(owner, reader, terms):
+    put(owner.folder / "voices", {"index": b"added"})
+    owner.agree("publish", keep=True)
+    watch(reader, 100)
+    assert [*reader.folder.glob("mirror/*/voices/index")] and "voices" in served(reader)
+
+
+@pytest.mark.parametrize("obstacle", ["size", "no hard links"])
+def test_the_kept_copy_stays_if_its_update_does_not_fit(owner, reader, terms, monkeypatch, obstacle):
+    def refuse(*_):
+        raise OSError(errno.EPERM, "this disk has no hard links")
+
+    if obstacle != "size":
+        monkeypatch.setattr(LocalDisk, "link", refuse, raising=False)
+    put(owner.folder / "voices", {"index": TAPE[::-1] if obstacle == "size" else b"added"})
+    owner.agree("publish", keep=True)
+    watch(reader, 200)
+    assert "1 must wait for room" in notice_of(reader)
+
+
+def test_a_collection_is_kept_through_renamings_and_restarts(owner, reader, terms):
+    reader.do("mirror", **terms | {"disk": 10**7}, keep=["voices"])
+    for old, new in ("voices", "speech"), ("speech", "talk"):
+        (owner.folder / old).rename(owner.folder / new)
+        owner.agree("publish", keep=True, moved=[[str(owner.folder / old), str(owner.folder / new)]])
+        reader.sim.run_until(lambda new=new: new in served(reader), 200, step=1)
+        reader.do("mirror", **terms | {"disk": 10**7}, keep=["speech"])
+    reader.start()
+    reader.do("mirror", **terms | {"disk": 500_000}, keep=["speech"])
+    reader.sim.run(60)
+    assert "talk" in served(reader) and "nothing called" not in notice_of(reader)
+
+
+def test_a_restored_home_deletes_nothing_that_was_named_since(owner, reader, terms):
+    backup = back_up(reader)
+    reader.do("mirror", **terms, keep=["maps"])
+    reader.sim.run_until(lambda: served(reader) & {"maps", "voices"} == {"maps"}, 200, step=1)
+    restore(reader, backup)
+    reader.sim.run(100)
+    assert "maps" in served(reader) and "Nothing is deleted" in notice_of(reader)
+
+
+def test_a_withdrawn_copy_is_kept_at_once_when_room_is_needed(owner, reader, terms):
+    owner.agree("publish", keep=True, without=[str(owner.folder / "voices")])
+    reader.sim.run_until(lambda: "voices" not in served(reader), 60, step=1)
+    reader.events.clear()
+    reader.call("mirror", **terms | {"disk": 500_000})
+    reader.sim.run_until(lambda: any(one["event"] == "holdings" for one in reader.events), 30, step=1)
+    assert "catalogue prune" in notice_of(reader) and [*reader.folder.glob("mirror/*/voices/tape")]
+
+
+def test_previews_count_towards_the_limit_and_give_way_to_originals(owner, reader):
+    maps = put(owner.folder / "maps", {f"{n}.tif": scan(n) for n in range(3)})
+    terms = {
+        "link": owner.do("publish", paths=[str(maps)], title="H")["link"],
+        "to": str(mirror := reader.folder / "m"),
+    }
+    reader.do("mirror", **terms)
+    reader.sim.run_until(lambda: previewed_at(reader), 60, step=1)
+    limit = used_bytes(maps) + 130_000
+    assert used_bytes(mirror) > limit
+    reader.do("mirror", **terms, disk=limit)
+    reader.sim.run(10)
+    assert used_bytes(mirror) <= limit and "maps" in served(reader)
+    assert "no room for the previews" in notice_of(reader)
+
+
+def test_only_an_added_pictures_previews_are_fetched(owner, reader):
+    def stored():
+        return {
+            path.name: path.stat().st_ino for path in reader.folder.glob("m/.previews/*/*/previews/large/*")
+        }
+
+    maps = put(owner.folder / "maps", {"quay.tif": scan(1)})
+    reader.do(
+        "mirror", link=owner.do("publish", paths=[str(maps)], title="H")["link"], to=str(reader.folder / "m")
+    )
+    reader.sim.run_until(stored, 60, step=1)
+    with next(reader.folder.glob("m/.previews/*/*/previews/large/*")).open("rb"):  # This pins its number.
+        before = stored()
+        put(maps, {"pier.tif": scan(2)})
+        owner.agree("publish", keep=True)
+        reader.sim.run_until(lambda: len(previewed_at(reader)) == 2, 100, step=1)
+        reader.sim.run(10)
+        assert before.items() < stored().items() and len([*reader.folder.glob("m/.previews/*/*")]) == 1
+
+
+def test_a_mirror_whose_home_is_full_remembers_a_takedown_after_a_restart(
+    owner, reader, terms, fill, monkeypatch
+):
+    """Only the home's reserve has any room."""
+    has_reserve = property(lambda daemon: daemon is reader and (daemon.home / DISK_RESERVE_FILE).exists())
+    fill(reader.folder / "mirror")
+    monkeypatch.setattr(type(reader), "full", has_reserve, raising=False)
+    edition = owner.agree("publish", keep=True, without=[str(owner.folder / "voices")])
+    reader.sim.run_until(lambda: "voices" not in served(reader), 120, step=1)
+    reader.start()
+    assert (
+        reader.client.choices.catalogues[edition["link"]].newest
+        == owner.client.choices.published_edition.pointer
+    )
