@@ -39,3 +39,13 @@ A publisher is safe only once named mirrors have the previews. A limited mirror 
 
 `mirrored` could have been said after some failed attempts, with a remark. A script reads the event and not the remark, so the mirror waits
 instead, names what it lacks, and serves the originals meanwhile. It does the same for a collection that has no seeder.
+
+## How fresh the word is
+
+A report counted for 150 s, so a mirror that had just died still made it safe ([the bug](bugs/dead_mirror_still_makes_it_safe.md)).
+
+| option | why not |
+|---|---|
+| Report every 20 s | The word is still 50 s old, at three times the idle traffic. |
+| Summon the mirrors at each question | No notice replaces another, so a script that asked each minute would put 240 on the catalogue's ring relays, and wake every stranger. |
+| **A named mirror stays connected, and the desk calls the roll** | Chosen. A summons is left for a mirror that was just named, or that has been silent, at most twice an hour. |

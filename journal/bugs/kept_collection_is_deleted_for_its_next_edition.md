@@ -10,7 +10,7 @@ its whole size.
 
 **Fix.** What is kept is a collection. `archive/kept.py` follows it by id through renamings, with a note in the mirror's folder,
 and none of its copies may go until the listed edition is whole. For any collection, an update is chosen only together with the
-copy that it is built on. Under a limit it begins with hard links to the unchanged files, so it needs room only for the rest. See
+copy that it is built on, if both can fit. Under a limit it begins with hard links to the unchanged files, so it needs room only for the rest. See
 [what a mirror holds](../what-a-mirror-holds.md).
 
 **Test.** The first three tests of `tests/client/test_kept_collections.py`.

@@ -14,7 +14,7 @@ two loops that nothing waited for.
 nothing is safe while an edition or a takedown is unsigned, or before a named mirror has reported. An earlier edition whose seed
 is still opening is required too. At the mirror, `MirroredCompanions` holds both kinds, and `mirrored` waits for it.
 
-**Test.** The last four tests of `tests/client/test_switching_off.py`.
+**Test.** The tests of previews, descriptions, a further edition and an empty one in `tests/client/test_switching_off.py`.
 
 **Cost.** The report's format changes, within protocol 5. Both sentences come later by the time that the previews take, up to a
 quarter of the originals'. If nobody has the previews, neither is said, and both ends say why.

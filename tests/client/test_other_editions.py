@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from functools import partial
 from pathlib import Path
+from unittest import mock
 from unittest.mock import Mock
 
 import pytest
@@ -20,6 +21,7 @@ from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.rendezvous.client import DescriptorLookup, QuorumLookup
 from lanternfish.rendezvous.client.seen_descriptors import SeenDescriptors
 from lanternfish.runtime import Refused
+from lanternfish.store import LocalDisk
 from tests.client.restoring import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.store.rig import put
@@ -465,6 +467,8 @@ def test_an_update_that_is_sent_again_after_a_restart_does_not_undo_an_unsubscri
 
 def test_a_mirror_with_room_for_one_edition_does_not_say_mirrored_with_nothing(owner, reader, monkeypatch):
     monkeypatch.setattr(catalogue_mirror, "MirrorCurator", partial(with_a_real_period, period=600))
+    # With hard links, the two editions would fit side by side.
+    monkeypatch.setattr(LocalDisk, "link", mock.Mock(side_effect=PermissionError))
     film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
     link = owner.do("publish", paths=[str(film)], title="Films")["link"]
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=1_500_000)["id"]

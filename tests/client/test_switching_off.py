@@ -12,6 +12,7 @@ from lanternfish.client.tasks import publish as publishing
 from lanternfish.runtime import Refused
 from tests.client.test_described_files import SHEET, TITLES, publish, titles_at
 from tests.client.test_previews import previewed_at
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 MAPS, TALK = Original.make("maps", [300_000]), Original.make("talk", [20_000])
@@ -153,3 +154,36 @@ def test_an_empty_edition_is_safe_once_a_named_mirror_has_it(world, publisher, t
     mirror.machine.resume()
     found = publisher.call("mirrors", patience=100)
     assert found["safe"] and found["named"][0]["has_followed"] and not mirror.serves(MAPS)
+
+
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_whoever_asks_gets_only_what_the_mirror_shows_from_then_on(world, publisher, tmp_path, is_alive):
+    mirror = named_mirror(world, publisher, tmp_path / "mirror")
+    for pause_s in 7, 31, 52:
+        world.sim.run(pause_s)
+        asked_at = world.sim.now
+        assert publisher.call("mirrors", patience=0.01)["safe"] and world.sim.now < asked_at + 10
+    if not is_alive:
+        mirror.machine.kill()
+    assert publisher.call("mirrors", patience=0.01)["safe"] == is_alive
+    world.sim.run(1)
+    assert publisher.client.status(world.sim.now)["mirrors"]["safe"] == is_alive
+
+
+def test_a_mirror_that_has_just_been_named_is_asked_at_once(world, publisher, tmp_path):
+    mirror = Mirror(world, publisher.link, tmp_path / "mirror")
+    wait_for(publisher, lambda found: found["held_collections"])
+    publisher.call("name_mirror", name=mirror.role.reporter.name)
+    named_at = publisher.client.host.unix_time(world.sim.now)
+    found = publisher.call("mirrors", patience=0.01)
+    assert found["safe"] and found["named"][0]["reported"] >= int(named_at)
+
+
+@open_bug("dead_mirror_still_makes_it_safe")
+def test_a_mirror_with_one_rotten_piece_does_not_make_it_safe(world, publisher, tmp_path):
+    """The rotten file is too small to be drawn at every question."""
+    publisher.publish(MAPS, TALK)
+    mirror = named_mirror(world, publisher, tmp_path / "mirror")
+    store = mirror.role.stores[TALK.uri]
+    store.read_piece = lambda piece: bytes(store.manifest.parcel_size(piece))
+    assert not any(publisher.call("mirrors", patience=20)["safe"] for _ in range(10))

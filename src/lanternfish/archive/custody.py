@@ -4,13 +4,14 @@ report    = mirror's key (32) | edition's version (8) | size (2) | bitset of ent
 challenge = nonce (16) | for each piece: entry (3) | piece (3)
 response  = signature (64) | for each piece: proof (16)
 verdict   = seconds until the next report (2)
+roll call = nothing. A named mirror stays connected until its next report, and answers this with one at once
 
 The entries are the edition's collections, their allowed earlier editions, and then its companions.
 """
 
 import hashlib
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 from operator import or_
 from typing import Any
@@ -31,6 +32,7 @@ NAMED_REPORT_INTERVAL_S = 60
 # Strangers report at least this far apart, and so much further that all together make one visit in this time.
 MIN_STRANGER_REPORT_INTERVAL_S, SECONDS_PER_STRANGER = 120, 3
 REPORT_LIFETIME_INTERVALS = 2.5
+ROLL_CALL_S = 20.0  # A named mirror stops counting if it has not answered a roll call in this time.
 MAX_STRANGERS = 2000  # Beyond this many reports, the oldest stranger's is forgotten.
 MAX_REPORT_LIFETIME_S = REPORT_LIFETIME_INTERVALS * SECONDS_PER_STRANGER * MAX_STRANGERS
 
@@ -72,6 +74,7 @@ class _Report:
     since: float  # When it first held all of those.
     made_at: float
     lapses_at: float
+    is_named: bool
 
 
 class Custody:
@@ -94,7 +97,7 @@ class Custody:
         last = self._reports.pop(name, None)
         since = last.since if last and not entries & ~last.entries else now
         self._reports[name] = _Report(
-            entries, originals, since, now, now + REPORT_LIFETIME_INTERVALS * interval
+            entries, originals, since, now, now + REPORT_LIFETIME_INTERVALS * interval, name in named
         )
         for stranger in [one for one in self._reports if one not in named][:-MAX_STRANGERS]:
             del self._reports[stranger]
@@ -108,12 +111,19 @@ class Custody:
     def reject(self, name: str) -> None:
         self._reports.pop(name, None)
 
-    def describe(self, named: Mapping[str, str], now: float) -> dict[str, Any]:
-        """`named` has the label of each mirror that the publisher has named. docs/api.md lists the fields."""
+    def call_roll(self, named: Collection[str], now: float) -> None:
+        for name in self._reports.keys() & named:
+            if (report := self._reports[name]).is_named:  # Otherwise it has yet to learn that it is.
+                self._reports[name] = replace(report, lapses_at=min(report.lapses_at, now + ROLL_CALL_S))
+
+    def describe(self, named: Mapping[str, str], now: float, asked_at: float = 0) -> dict[str, Any]:
+        """`named` has the label of each mirror that the publisher has named. docs/api.md lists the fields.
+
+        Only what those have shown since `asked_at` counts as theirs.
+        """
         self._forget_lapsed(now)
-        ours = sorted(
-            (one for name, one in self._reports.items() if name in named), key=lambda one: one.since
-        )
+        fresh = (one for name, one in self._reports.items() if name in named and one.made_at >= asked_at)
+        ours = sorted(fresh, key=lambda one: one.since)
         kept, since = 0, ours[0].since if ours and not self._sizes else None
         for report in ours:
             kept, since = kept | report.entries, report.since if report.entries & ~kept else since

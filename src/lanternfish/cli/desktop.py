@@ -13,6 +13,7 @@ import click
 
 from lanternfish import system
 from lanternfish.cli.full_disk import NO_WAITING, find_waiting_daemon
+from lanternfish.cli.mirrors import BRIEF_PATIENCE_S
 from lanternfish.cli.options import (
     SHARE_LINK_PARAM_TYPE,
     CommonOptions,
@@ -157,7 +158,7 @@ def stop(common: CommonOptions) -> None:
         running = True
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
             with contextlib.suppress(Refused):  # A daemon of an earlier release has no such method.
-                mirrors = call_api_method(daemon_socket_path(home), "mirrors")
+                mirrors = call_api_method(daemon_socket_path(home), "mirrors", {"patience": BRIEF_PATIENCE_S})
             call_api_method(daemon_socket_path(home), "stop")
     if running:
         _wait_while(lambda: home.is_role_locked("daemon"))

@@ -8,12 +8,14 @@ import click
 
 from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, read_link_argument
 from lanternfish.cli.output import describe_time, print_json, print_notice, print_result
-from lanternfish.cli.work import connect, is_attended
+from lanternfish.cli.work import connect, connect_on_any_network, is_attended
 from lanternfish.runtime import Home, Refused, running_command_statuses
 from lanternfish.runtime.units import format_size
 from lanternfish.system.sockets import monotonic
 
 POLL_INTERVAL_S = 1.0
+BRIEF_PATIENCE_S = 0.01  # Any patience has mirrors asked afresh, and they get the time to answer.
+MAX_QUESTION_S = 60  # A longer wait asks again, since the publication may have started anew.
 NOT_PUBLISHING_MESSAGE = (
     "Mirrors report only while your catalogue is being published. Run `lanternfish catalogue publish --keep`."
 )
@@ -21,6 +23,15 @@ NOT_PUBLISHING_MESSAGE = (
 
 def find_report_on_mirrors(home: Home) -> dict[str, Any] | None:
     return next(filter(None, (one.get("mirrors") for one in running_command_statuses(home))), None)
+
+
+def _ask_mirrors(common: CommonOptions, patience: float) -> dict[str, Any] | None:
+    """Returns what the named mirrors show when they are asked now."""
+    from lanternfish.daemon.api import AwaitMirrors
+
+    with connect_on_any_network(common, "catalogue") as node:
+        found: dict[str, Any] | None = node.send_request(AwaitMirrors(max(patience, BRIEF_PATIENCE_S)))
+        return found
 
 
 @click.command()
@@ -46,7 +57,11 @@ def mirrors(
             for change in changes:
                 node.send_request(change)
     deadline = monotonic() + (wait or 0)
-    while not ((found := find_report_on_mirrors(common.home)) and found["safe"]) and monotonic() < deadline:
+    while True:
+        if found := find_report_on_mirrors(common.home):
+            found = _ask_mirrors(common, min(deadline - monotonic(), MAX_QUESTION_S))
+        if (found and found["safe"]) or monotonic() >= deadline:
+            break
         time.sleep(POLL_INTERVAL_S)
     if found:
         (print_json if common.json else _show)(found)

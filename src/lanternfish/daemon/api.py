@@ -241,7 +241,7 @@ class Api:
         return await wait_for_takedown(self._client, query.patience)
 
     async def _await_mirrors(self, query: AwaitMirrors) -> dict[str, Any] | None:
-        from lanternfish.client.tasks.publish import wait_for_mirrors
+        from lanternfish.client.tasks.switching_off import wait_for_mirrors
 
         return await wait_for_mirrors(self._client, query.patience)
 

@@ -30,8 +30,12 @@ class Conversation:
         self._said += 1
         self._send(self._said.to_bytes(4) + length_prefixed(remark))
 
+    async def wait_for_turn(self, patience_s: float) -> bool:
+        """Returns whether the other end has said something, or has left."""
+        return bool(await self._news.wait_until(lambda: self._unread or self._has_ended, patience_s))
+
     async def listen(self, patience_s: float) -> Reader:
-        await self._news.wait_until(lambda: self._unread or self._has_ended, patience_s)
+        await self.wait_for_turn(patience_s)
         if not self._unread:
             raise BrokenOffError
         return Reader(self._unread.popleft())

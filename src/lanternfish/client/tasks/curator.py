@@ -182,7 +182,11 @@ class MirrorCurator:
                 bases[uri] = base
                 size -= min(item.bytes, held[base].content_bytes)  # Only its list of files can tell.
             self._offered[uri] = self._true_sizes.get(uri, size)
-        policy.bases, policy.named = bases, self._keeper.kept.listed
+        # An update that could never fit beside its base may take that one's place, like any other collection.
+        policy.bases = {
+            uri: one for uri, one in bases.items() if held[one].size + self._offered[uri] <= self._room
+        }
+        policy.named = self._keeper.kept.listed
         # The named collections' previews come before any further collection, but displace none.
         taken = sum(one.size for one in held.values()) + sum(
             self._offered[uri] for uri in policy.named if uri not in held

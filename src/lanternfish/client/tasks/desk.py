@@ -31,6 +31,7 @@ from lanternfish.swarm.conversation import BrokenOffError, Conversation
 from lanternfish.swarm.upload import Seeding
 
 CUSTODY_REVIEW_INTERVAL_S = 2.0
+SUMMONS_INTERVAL_S = 1800  # Each takes a slot of the catalogue's ring relays for hours, so they are rare.
 
 
 class Desk:
@@ -54,14 +55,24 @@ class Desk:
         self._custody = custody.Custody([entry.bytes for entry in catalogue.collections])
         self._seeding: Seeding | None = None
         self._caller: Caller | None = None
+        self._is_roll_called = False
+        self._staying: dict[Conversation, None] = {}  # Those of named mirrors, between their reports.
 
-    def describe(self) -> dict[str, Any]:
+    def describe(self, asked_at: float = 0) -> dict[str, Any]:
         called = [seeding.manifest.name for seeding in (self._caller.called if self._caller else ())]
         named = self._client.choices.current_settings.named_mirrors
-        found = self._custody.describe(named, self._host.unix_time(self._host.now))
+        found = self._custody.describe(named, self._host.unix_time(self._host.now), asked_at)
         found["pending"] = self._is_about_to_be_replaced()
         found["safe"] &= not found["pending"]
         return found | {"calling_for": called, "message": _verdict(found)}
+
+    def call_roll(self) -> None:
+        """Has the named mirrors report again now, and soon stops counting those that do not."""
+        named = self._client.choices.current_settings.named_mirrors
+        self._custody.call_roll(named, self._host.unix_time(self._host.now))
+        self._is_roll_called = True
+        while self._staying:
+            self._staying.popitem()[0].say(b"")
 
     def _is_about_to_be_replaced(self) -> bool:
         """Whether the owner has asked for an edition or a takedown that mirrors cannot have yet."""
@@ -89,13 +100,32 @@ class Desk:
                 custody.desk_of(signer.uri), host.now, public=public, listing=Listing(is_edition=True)
             )
             self._seeding = held.enter_context(close_on_exit(host, desk))
-            desk.is_reported, desk.converse = False, partial(self._hear_report, desk.key)
-            summons = Notice.sign(signer, 0, host.random.randbytes(NOTICE_NONCE_SIZE))
-            held.enter_context(close_on_exit(host, announce_record(user, signer.uri, summons)))
+            desk.is_reported, desk.converse = False, partial(self._hear_reports, desk.key)
             self._caller = Caller(user, signer, self._pointer.edition, self._custody.__len__)
             group = held.enter_context(TaskGroup(host))
             group.spawn(self._caller, self._caller.run())
+            group.spawn("summoning", self._summon(signer))
             await self._tell_changes(tell)
+
+    async def _summon(self, signer: CatalogueSigner) -> None:
+        """Summons the mirrors at the start, and again for a named one that a roll call cannot reach."""
+
+        def is_due() -> bool:
+            is_called, self._is_roll_called = self._is_roll_called, False
+            named = self.describe()["named"] if is_called else ()
+            is_silent = host.now > again_at and not all(one["reported"] for one in named)
+            return is_silent or any(one["name"] not in summoned for one in named)
+
+        host = self._host
+        while True:
+            summoned, again_at = (
+                self._client.choices.current_settings.named_mirrors,
+                host.now + SUMMONS_INTERVAL_S,
+            )
+            summons = Notice.sign(signer, 0, host.random.randbytes(NOTICE_NONCE_SIZE))
+            with close_on_exit(host, announce_record(self._client.user_node, signer.uri, summons)):
+                while not is_due():
+                    await host.sleep(CUSTODY_REVIEW_INTERVAL_S)
 
     async def _tell_changes(self, tell: Callable[[Event], object]) -> None:
         was_safe = False
@@ -123,7 +153,16 @@ class Desk:
                 found.append(seed)
         return found
 
-    async def _hear_report(self, desk_key: bytes, mirror: Conversation) -> None:
+    async def _hear_reports(self, desk_key: bytes, mirror: Conversation) -> None:
+        while await self._hear_report(desk_key, mirror):
+            self._staying[mirror] = None
+            try:
+                await mirror.wait_for_turn(custody.NAMED_REPORT_INTERVAL_S)
+            finally:
+                self._staying.pop(mirror, None)
+
+    async def _hear_report(self, desk_key: bytes, mirror: Conversation) -> bool:
+        """Returns whether the mirror is a named one."""
         head = await mirror.listen(custody.CONVERSATION_PATIENCE_S)
         key, version = head.take(KEY_SIZE), head.uint(EDITION_VERSION_BYTES)
         size, claims = head.uint(custody.BITSET_SIZE_BYTES), head.read_remaining()
@@ -154,6 +193,7 @@ class Desk:
         originals = entries & bits.lowest_n_bits(len(self._entries) - len(self._owners))
         whole = originals & ~self._incomplete_in(claims)
         mirror.say(self._custody.accept(name, whole, originals, named, now).to_bytes(2))
+        return name in named
 
     def _incomplete_in(self, claims: bytes) -> int:
         """Returns the collections of which a report lacks a companion, or a served earlier edition."""

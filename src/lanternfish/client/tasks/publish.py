@@ -62,17 +62,6 @@ async def wait_for_takedown(client: SeedingContext, patience: float) -> dict[str
     return describe()
 
 
-def describe_mirrors(client: SeedingContext) -> dict[str, Any] | None:
-    """Says what mirrors hold of the edition that is being announced, or returns None if there is none."""
-    tasks = map(client.transfers.get, client.choices.publications())
-    return next((one.desk.describe() for one in tasks if isinstance(one, PublishTask) and one.desk), None)
-
-
-async def wait_for_mirrors(client: SeedingContext, patience: float) -> dict[str, Any] | None:
-    await client.news.wait_until(lambda: (found := describe_mirrors(client)) and found["safe"], patience)
-    return describe_mirrors(client)
-
-
 class PublishTask(SeedingTask):
     """Publishes the user's own catalogue, and keeps its latest edition available."""
 

@@ -1,7 +1,7 @@
 """A mirror's side of its publisher: it obeys the publisher's notices, and reports at the publisher's desk."""
 
 import math
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from functools import partial
 from itertools import compress, count
 from typing import Any, NamedTuple, Protocol
@@ -93,7 +93,7 @@ class Reporter:
 
         with await self._turns.acquire():
             if is_counted_on():
-                await self._report()
+                await self._talk(self._tell_desk)
         return not is_counted_on()
 
     def _has_news(self, listed: Sequence[ShareUri]) -> bool:
@@ -119,31 +119,48 @@ class Reporter:
         )
 
     async def _keep_reporting(self) -> None:
+        host, mirror, failures, reported, due = self._host, self._mirror, 0, (0, 0, 0), 0.0
+
         def state() -> tuple[int, int, int]:
             held = len(mirror.stores) + len(mirror.companions.served)
             return self.summonses, mirror.followed_version * mirror.is_findable, held
 
-        host, mirror, failures, reported = self._host, self._mirror, 0, None
+        async def visit(desk: Conversation) -> bool:
+            """A named mirror stays until it has something to report, so that a roll call reaches it."""
+            nonlocal reported, due
+            while True:
+                with await self._turns.acquire():
+                    reported = state()
+                    await self._tell_desk(desk)
+                due, is_named = (
+                    host.now + self._interval_s,
+                    self._interval_s == custody.NAMED_REPORT_INTERVAL_S,
+                )
+                while not (is_named and await desk.wait_for_turn(CHANGE_POLL_INTERVAL_S)):
+                    if not is_named or host.now >= due or state() != reported:
+                        return True
+                await desk.listen(0)
+
         await self._subscriber.news.wait_until(lambda: self.summonses and mirror.is_findable)
         while True:
             await host.sleep(host.random.uniform(0, CHANGE_PAUSE_FRACTION * self._interval_s))
-            failures *= reported is not None and reported[0] == self.summonses
-            with await self._turns.acquire():
-                reported = state()
-                failures = 0 if await self._report() else failures + 1
-            due = host.now + min(self._interval_s * 2 ** max(0, min(failures, 16) - 1), MAX_REPORT_INTERVAL_S)
+            failures *= reported[0] == self.summonses
+            reported = state()
+            failures = 0 if await self._talk(visit) else failures + 1
+            if failures:
+                due = host.now + min(self._interval_s * 2 ** (min(failures, 16) - 1), MAX_REPORT_INTERVAL_S)
             # A publisher that has gone says so when it is back, and until then changes are no news.
             watched = slice(1 if failures > 1 else None)
             while host.now < due and state()[watched] == reported[watched]:
                 await host.sleep(CHANGE_POLL_INTERVAL_S)
 
-    async def _report(self) -> bool:
+    async def _talk(self, script: Callable[[Conversation], Awaitable[bool]]) -> bool:
         def is_desk(key: bytes, voucher: bytes) -> bool:
             return self._mirror.is_publishers_seeder(desk, key, voucher)
 
         desk = custody.desk_of(self._subscriber.uri).manifest.uri
         line = self._user.line_to_publisher(desk, is_desk, connections=1)
-        return bool(await line.talk(self._tell_desk, custody.CONVERSATION_PATIENCE_S))
+        return bool(await line.talk(script, custody.CONVERSATION_PATIENCE_S))
 
     async def _tell_desk(self, desk: Conversation) -> bool:
         mirror, key = self._mirror, self._key.public
@@ -162,7 +179,8 @@ class Reporter:
         report += len(claims).to_bytes(custody.BITSET_SIZE_BYTES) + claims
         for at in range(0, len(report), MAX_REMARK_BYTES):
             desk.say(report[at : at + MAX_REMARK_BYTES])
-        challenge = (await desk.listen(custody.CONVERSATION_PATIENCE_S)).read_remaining()
+        while not (challenge := (await desk.listen(custody.CONVERSATION_PATIENCE_S)).read_remaining()):
+            pass  # A roll call has crossed the report.
         proofs = b"".join(
             [await self._prove(challenge, *one) for one in _pieces_in(challenge, listed, copies)]
         )
