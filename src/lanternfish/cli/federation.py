@@ -24,7 +24,7 @@ from lanternfish.directory import Network, public_key_text
 from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.versions import OLDEST_COMPATIBLE_RELEASE, ReleaseVersion, UpgradeAdvice
 from lanternfish.runtime import Refused
-from lanternfish.runtime.network_file import load_network_file, require_network
+from lanternfish.runtime.network_file import load_network_file, present_network, require_network
 from lanternfish.wire import Address
 
 if TYPE_CHECKING:
@@ -174,8 +174,9 @@ def invite(common: CommonOptions, links: "tuple[CatalogueUri, ...]", name: str, 
 
     known = {link: SubscriptionTable(Database(common.home)).get(link) for link in links}
     titles = {link: one.catalogue.title if one and one.catalogue else "" for link, one in known.items()}
+    network = present_network(common.home, require_network(common.named_network))
     try:
-        invitation = Invitation.create(name, require_network(common.named_network), titles)
+        invitation = Invitation.create(name, network, titles)
     except ValueError as error:
         raise click.UsageError(f"Cannot make that invitation: {error}") from None
     if file:

@@ -23,7 +23,7 @@ from lanternfish.library.validation import errors_as_refusals
 from lanternfish.library.volunteering import Volunteer, load_terms, store_terms
 from lanternfish.runtime import Refused, running_command_statuses
 from lanternfish.runtime.home import VOLUNTEER_FILE_NAME
-from lanternfish.runtime.network_file import remember_network, require_network
+from lanternfish.runtime.network_file import present_network, remember_network, require_network
 from lanternfish.system.forks import keep_from_children
 
 RETRY_S = 10
@@ -113,7 +113,8 @@ class OwnRelay:
         return 0
 
     def _start_child(self, terms: Volunteer) -> subprocess.Popen[bytes]:
-        remember_network(home := self._home.of_own_relay, require_network(self._client.network))
+        network = present_network(self._home, require_network(self._client.network))
+        remember_network(home := self._home.of_own_relay, network)
         flags = ["--json", "--until-stdin-closes", f"--listen=0.0.0.0:{terms.port}"]
         flags += [f"--upload={terms.upload:.0f}B/s"]
         flags += [f"--monthly-quota={terms.monthly_quota}B"] if terms.monthly_quota else []

@@ -47,6 +47,14 @@ def is_network_of_home(home: Home, own: Network, named: Network) -> bool:
     return is_same_network(own, named) or home.saved_list(own).is_of_network(named)
 
 
+def present_network(home: Home, network: Network) -> Network:
+    """Returns the directories to which the user's list has led from `network`, for a home without that list.
+
+    All those in the file may have been replaced since it was made. This call blocks.
+    """
+    return home.saved_list(network).next_signers
+
+
 def network_for_user(home: Home, named: Network) -> Network:
     """Returns the network that a user of this home runs on. Raises Refused if `named` is a different one.
 

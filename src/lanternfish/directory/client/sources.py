@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.connectivity import Connectivity
 from lanternfish.directory.client.holder import ListHolder
+from lanternfish.directory.periods import HOUR
 from lanternfish.directory.relays import Relay, Side, relay_id
 from lanternfish.host import Host
 from lanternfish.wire import Address
@@ -20,6 +21,8 @@ from lanternfish.wire import Address
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 # When an authority is too busy to serve the consensus, a relay asks this many other relays instead.
 FALLBACK_RELAYS_ASKED = 3
+# It does the same if its list is this old and no authority answers, since all may have been replaced.
+LONG_ABSENCE_S = 3 * HOUR
 
 # A node's network address, and the public key with which to open a link to it.
 AddressAndKey = tuple[Address, bytes]
@@ -30,7 +33,7 @@ class RoundSources:
     """The sources of one round of requests."""
 
     untried: list[AddressAndKey] = field(default_factory=list)  # The last is asked first.
-    # The authorities that a user will ask too, if no guard has answered by then.
+    # Those that are asked too, if no usual source has answered by then: authorities, or a relay's colleagues.
     last_resorts: list[AddressAndKey] = field(default_factory=list)
     guard_keys: list[bytes] = field(default_factory=list)
     has_both_families: bool = False  # Whether the round tries both IPv4 and IPv6.
@@ -75,7 +78,7 @@ class SourceChooser:
         return chosen
 
     def other_relays(self) -> list[AddressAndKey]:
-        """Returns a few relays for a relay to ask, because an authority is too busy.
+        """Returns a few relays for a relay to ask, because the authorities are busy or gone.
 
         A relay need not hide its address, and the relays together have more bandwidth than the authorities.
         """
@@ -108,6 +111,13 @@ class SourceChooser:
 
     def _usual_sources(self, chosen: RoundSources, now: float) -> list[AddressAndKey]:
         if self._caches is None:
+            is_old = self._held.clock.unix_time(now) > self._held.consensus.serial + LONG_ABSENCE_S
+            if (
+                is_old
+                and not self.is_authority
+                and self._connectivity.silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
+            ):
+                chosen.last_resorts = self.other_relays()
             return self._authorities()
         if self._held.current is None:
             return self._authorities_for_user(chosen)
