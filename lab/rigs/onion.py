@@ -109,7 +109,7 @@ class RecordingPathSelector:
     def on_own_circuits_closed(self, part: float) -> None:
         pass
 
-    def on_failure_beyond_guard(self, guard: Relay, now: float, *, opened: bool = False) -> None:
+    def on_failure_beyond_guard(self, guard: Relay, now: float, **circumstances: bool) -> None:
         self.failed_guards.append(guard)
 
 

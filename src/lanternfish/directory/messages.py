@@ -1,11 +1,11 @@
 """The messages of the directory protocol. Any message may be lost, so the requester must retry."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 
-from lanternfish.directory.consensus import ABANDONED_AFTER_S, Consensus
+from lanternfish.directory.consensus import ABANDONED_AFTER_S, DIGEST_SIZE, Consensus
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
@@ -22,6 +22,7 @@ MAX_ROUTINE_UPDATE_PARTS = 16
 DOCUMENT_ID_SIZE = 8
 NO_DOCUMENT_ID = bytes(DOCUMENT_ID_SIZE)
 NETWORK_ID_SIZE = 8
+RELAYS_PER_OUTAGE_PAGE = 8192
 
 
 class MessageType(IntEnum):
@@ -38,6 +39,8 @@ class MessageType(IntEnum):
     BUSY = 9  # An authority's refusal to send a full consensus, with the seconds to wait before retrying.
     IDENTITY = 10  # From an outbound-only relay to a neighbour: proves which relay opened this link.
     STANDING = 11  # The answer to IDENTITY: confirms a link that the relay will keep open.
+    OUTAGE_ASK = 12  # From a user to an authority: asks which of the listed relays do not answer it.
+    OUTAGES = 13  # The answer to OUTAGE_ASK.
 
 
 def register_message_handler(
@@ -153,3 +156,33 @@ class ConsensusPart:
         if count > MAX_CONSENSUS_PARTS or number >= max(count, 1):
             raise Malformed("PART message has an invalid part number or count")
         return cls(echo, serial, name, count, number, reader.read_remaining())
+
+
+@dataclass(frozen=True, slots=True)
+class OutagePage:
+    """The OUTAGES message, with a bit for each record of one consensus. OUTAGE_ASK is one without bits."""
+
+    digest: bytes
+    number: int
+    bits: bytes = b""
+
+    @classmethod
+    def of(cls, digest: bytes, number: int, are_silent: Sequence[bool]) -> "OutagePage":
+        bits = sum(1 << place for place, is_silent in enumerate(are_silent) if is_silent)
+        return cls(digest, number, bits.to_bytes(-(-len(are_silent) // 8), "little"))
+
+    @property
+    def silent_places(self) -> Iterator[int]:
+        """The places of the silent relays among the consensus's records."""
+        first, bits = self.number * RELAYS_PER_OUTAGE_PAGE, int.from_bytes(self.bits, "little")
+        return (first + place for place in range(bits.bit_length()) if bits >> place & 1)
+
+    def encode(self) -> bytes:
+        return self.digest + bytes([self.number]) + self.bits
+
+    @classmethod
+    def read(cls, reader: Reader) -> "OutagePage":
+        page = cls(reader.take(DIGEST_SIZE), reader.uint(1), reader.read_remaining())
+        if 8 * len(page.bits) > RELAYS_PER_OUTAGE_PAGE:
+            raise Malformed("OUTAGES message has too many bits")
+        return page

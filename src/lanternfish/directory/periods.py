@@ -14,7 +14,10 @@ class DirectoryTimings:
 
     consensus: int  # The interval between consensuses.
     step: float  # The length of each of the three voting steps in which the authorities agree on a consensus.
-    follow: float  # The interval at which a node polls for a newer consensus.
+    follow: float  # The interval at which a node polls for a newer consensus, if it has heard of none.
+    # Within this time of a relay's getting a consensus, the other relays and all busy users have it too, and
+    # have announced by it.
+    changeover: float
     probe: float  # The interval at which an authority probes a relay that is answering.
     retry: float  # The interval at which an authority probes a relay that has stopped answering.
     # A relay counts as dead after this many consecutive unanswered probes. A bad link loses about one probe
@@ -51,6 +54,7 @@ PRODUCTION_TIMINGS = DirectoryTimings(
     consensus=10 * MINUTE,
     step=30,
     follow=15 * MINUTE,
+    changeover=75,
     probe=MINUTE,
     retry=5,
     misses=24,
@@ -72,6 +76,7 @@ TEST_NETWORK_TIMINGS = DirectoryTimings(
     consensus=3,
     step=0.95,
     follow=3,
+    changeover=6,
     probe=3,
     retry=0.5,
     misses=16,

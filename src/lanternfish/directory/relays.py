@@ -3,7 +3,7 @@
 import hashlib
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import cached_property
 from operator import itemgetter
@@ -100,6 +100,14 @@ class Relay:
     @property
     def addresses(self) -> tuple[Address, ...]:
         return (self.address,) if self.address6 is None else (self.address, self.address6)
+
+
+def dialled_by_ipv6(relay: Relay) -> Relay:
+    """Returns the relay's record with its IPv6 address first.
+
+    The IPv4 address is kept, because relays in one path must not share an IPv4 subnet either.
+    """
+    return replace(relay, address=relay.address6, address6=relay.address) if relay.address6 else relay
 
 
 def subnet_ownership_group(address: Address, testing: bool) -> bytes:
@@ -201,7 +209,7 @@ class RelayList:
         """Returns up to `count` relays that are at or after `position` on the given day's hash ring."""
         value = self.shared_random.value_for_day(day)
         if value not in self._rings:
-            self._rings[value] = self._arrange(value)
+            self._rings[value] = self.arrange_ring(value)
         ring = self._rings[value]
         start = bisect_left(ring, position, key=itemgetter(0))
         return [ring[(start + step) % len(ring)][1] for step in range(min(count, len(ring)))]
@@ -210,13 +218,14 @@ class RelayList:
     def _by_address(self) -> dict[Address, Relay]:
         return {address: relay for relay in self.relays for address in relay.addresses}
 
-    def _arrange(self, value: bytes) -> list[tuple[bytes, Relay]]:
+    def arrange_ring(self, value: bytes) -> list[tuple[bytes, Relay]]:
         """Builds the hash ring, by sorting the stable relays by a hash of their ids and the day's value.
 
         An attacker cannot pick a position by generating keys, because the random value expires before a new
-        key can become stable.
+        key can become stable. A relay's own list also has those that users of its release leave out.
         """
-        places = [(hashlib.sha256(b"lanternfish ring" + value + r.id).digest(), r) for r in self.relays]
+        usable = (relay for relay in self.relays if relay.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS))
+        places = [(hashlib.sha256(b"lanternfish ring" + value + r.id).digest(), r) for r in usable]
         places.sort(key=itemgetter(0))
         stable = [(place, relay) for place, relay in places if relay.stable]
         stand_ins = [(place, relay) for place, relay in places if not relay.stable]

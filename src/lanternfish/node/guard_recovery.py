@@ -3,6 +3,7 @@
 Only the user's own links and lane tests count, so no peer can start a recovery by making circuits fail. The
 spares are a second fixed sample, and few of them may ever be adopted. An attacker who can block or flood any
 relay at will therefore gets a few more draws in a guard's term, and cannot walk the user through the list.
+Dead spares are replaced only on the word of the authorities, in a list or ahead of it.
 """
 
 import math
@@ -91,12 +92,19 @@ class GuardRecovery:
         self._dead_since = self._search_at = math.inf
         self._search_interval_s = SPARE_SEARCH_AFTER_S
         self._has_failed_on_working_line = False  # Whether a guard has, since the line was seen to work.
+        self._outage: set[bytes] = set()  # The confirmed outage of which the last search knew.
+        self._has_news = False  # Whether the authorities have since confirmed another.
         self._failure = ConditionVariable(host)
         self._guards.on_failure = self._failure.notify
         self._paths.explain_dead_guards = lambda: fallback.wait_reason(self._paths) or self._proven_reason()
         directory_client.rounds.on_silence.append(self._paths.on_guards_silent)
+        directory_client.rounds.outages.on_report.append(self._on_outage_report)
         directory_client.connectivity.silence_explanations.append(self._wait_reason)
         host.spawn(self._run())
+
+    def _on_outage_report(self, now: float) -> None:
+        if self._dead_since < math.inf and not self._paths.confirmed_outage(now) <= self._outage:
+            self._has_news = True
 
     def _proven_reason(self) -> str | None:
         """A line that has just returned may have reached somebody else before the guards were asked again."""
@@ -116,6 +124,8 @@ class GuardRecovery:
         while True:
             await self._failure.wait_until(lambda: guards.has_failures)
             pause = STRANDED_RETEST_INTERVAL_S if guards.are_all_dead() else REVIEW_INTERVAL_S
+            if self._has_news:
+                self._search_at = min(self._search_at, max(host.now, self._dead_since + SPARE_SEARCH_AFTER_S))
             pause = min(pause, self._search_at - host.now)
             await self._failure.wait_until(lambda: self._allowed(guards.witnesses), pause)
             self._note_whether_all_dead()
@@ -176,9 +186,12 @@ class GuardRecovery:
     async def _search_spares(self) -> None:
         """Asks the spares in their fixed order, until one is adopted or none may be."""
         host, guards = self._host, self._guards
+        self._outage, self._has_news = self._paths.confirmed_outage(host.now), False
         for spare in self._paths.spare_guards(host.now):
-            if self._fallback.excuses(spare, host.now) or not guards.are_all_dead(
-                tested_since=self._dead_since
+            if (
+                self._has_news
+                or self._fallback.excuses(spare, host.now)
+                or not guards.are_all_dead(tested_since=self._dead_since)
             ):
                 break
             if await self._test_links(partial(list, [spare])):

@@ -79,6 +79,7 @@ class UserNode:
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         self.directory_client.rounds.chooser.sides_in_use = lambda: self._sides_in_use(host.now)
+        self.directory_client.listeners.append(self._leave_unlisted_relays)
         self.tcp_fallback = TcpFallback(host, self.links, self.directory_client, self._circuits_in_use)
         self._idle_pools = IdleConnectionPools(host)
         self._seed_guards = SeedGuards(
@@ -346,6 +347,11 @@ class UserNode:
             for side, circuits in self._circuits.items()
             if circuits.circuits_per_relay or now < circuits.paths.used_at + SIDE_IN_USE_S
         ]
+
+    def _leave_unlisted_relays(self, now: float) -> None:
+        assert self.directory_client.current
+        for circuits in list(self._circuits.values()):
+            circuits.leave_unlisted_relays(self.directory_client.current, now)
 
     def _circuits_in_use(self, side: Side, now: float) -> CircuitManager | None:
         return self._circuits.get(side) if side in self._sides_in_use(now) else None

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from lanternfish.directory import Relay, Side
+from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Link, Links
@@ -61,6 +61,7 @@ class CircuitManager:
         # A clock that counts in mean circuit lifetimes: it advances by about one each time that we have
         # closed as many circuits as are open.
         self._turnover = 0.0
+        self._circuits: dict[Circuit, None] = {}  # Both open and half-built.
         # For each open circuit, the time at which it opened and the value of `_turnover` at that time.
         self._open: dict[Circuit, tuple[float, float]] = {}
         self._delayed_links: dict[bytes, DelayedLink] = {}  # Keyed by the guard's id.
@@ -125,12 +126,25 @@ class CircuitManager:
             low_retry=low_retry,
             delayed_link=levelling or self._delayed_link_for(link, path),
         )
+        self._circuits[circuit] = None
         if levelling:
             self._levelling[circuit] = levelling
         self.budget.spend(now)
         self._unanswered_builds.setdefault(path[0].id, {})[circuit] = now
         self.circuits_per_relay.update(relay.id for relay in self._counted_hops(path))
         return circuit
+
+    def leave_unlisted_relays(self, listed: RelayList, now: float) -> None:
+        """Closes the circuits through any relay that a new list lacks, and the link to such a first hop.
+
+        The list does not say why a relay has gone. It may have been banned for watching its circuits.
+        """
+        for circuit in list(self._circuits):
+            if not all(listed.get_reachable_or_outbound(relay.id) for relay in circuit.path):
+                circuit.abort(CloseReason.NOT_LISTED, now)
+        for id, link in self.first_links.items():
+            if not (listed.get_reachable_or_outbound(id) or link.closed):
+                link.close(now)
 
     def stalled_first_hops(self, since: float) -> list[bytes]:
         """Returns the first hops where a build has waited since this time, and no circuit has opened."""
@@ -154,6 +168,7 @@ class CircuitManager:
         builds = self._unanswered_builds.get(circuit.path[0].id, {})
         if builds.pop(circuit, None) is not None and not builds:
             del self._unanswered_builds[circuit.path[0].id]
+        self._circuits.pop(circuit, None)
         self._levelling.pop(circuit, None)
         opened_at, turnover_then = self._open.pop(circuit, (now, 0))
         if why is None and now > opened_at + SHORT_LIVED_CIRCUIT_S:
@@ -173,7 +188,8 @@ class CircuitManager:
             self._record_relay_failure(circuit, circuit.failed_relay, why, now)
         elif why in (CloseReason.TIMED_OUT, CloseReason.SILENT):
             self.penalise_suspect_hops(circuit, now)
-        if why is not None and not circuit.has_opened:
+        was_given_up = why is CloseReason.NOT_LISTED and circuit.failed_at is None
+        if why is not None and not (circuit.has_opened or was_given_up):
             self._charge_failed_build(circuit, why, now)
 
     def penalise_suspect_hops(self, circuit: Circuit, now: float) -> None:
@@ -213,7 +229,7 @@ class CircuitManager:
                 else self.budget.on_later_hop_timeout
             )
             charge(first_hop.id, now)
-            self.paths.on_failure_beyond_guard(first_hop, now)
+            self.paths.on_failure_beyond_guard(first_hop, now, not_listed=why is CloseReason.NOT_LISTED)
         self._update_budget_rate(circuit, now)
 
     def _update_budget_rate(self, circuit: Circuit, now: float) -> None:

@@ -64,10 +64,10 @@ class KnownRelays:
         return None
 
     def allow_free_readmission(self, key: bytes, address: Address) -> None:
-        """Lets a relay that stopped answering return without using its daily admission quota.
+        """Lets a relay that is being dropped, for whatever reason, return without using its daily quota.
 
-        The relay may return once at its address and once as outbound-only. An attacker can silence a relay
-        with a flood, and a few floods must not use up the relay's admissions for the day.
+        The relay may return once at its address and once as outbound-only. The quota is for new keys and new
+        addresses, so neither a few restarts nor an attacker's floods may use it up.
         """
         if (relay := self.relays.get(key)) and relay.address == address:
             self._free_readmissions[key, address] = self._free_readmissions[

@@ -26,6 +26,7 @@ from lanternfish.directory.addresses import is_ipv6, is_public_address, provider
 from lanternfish.directory.authority.bandwidth import BandwidthRating, BandwidthScanner
 from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.known_relays import KnownRelays
+from lanternfish.directory.authority.outage_reports import OutageReports
 from lanternfish.directory.authority.sides import SideRegister
 from lanternfish.directory.calls import ReachabilityCalls, reachability_call_secret
 from lanternfish.directory.client.client import DirectoryClient
@@ -64,6 +65,8 @@ MAX_LISTED_BYTES_PER_S = 250_000_000 // 8
 MAX_CANDIDATE_RELAYS = 4096
 MAX_CANDIDATES_PER_MACHINE = 4
 MAX_CANDIDATE_MISSED_PROBES = 6
+# A relay is reported as silent after this many probes, of which the last may still be answered.
+SILENT_AFTER_PROBES = 4
 PROBES_PER_REACHABILITY_CALL = 5
 MAX_REMEMBERED_RULINGS = 4096  # When more refusals than this are remembered, the oldest is forgotten.
 # The fraction of probes that are answered is averaged over about this many probes.
@@ -72,6 +75,8 @@ OVERLOADED_CPU_FRACTION = 0.9
 # While the authority's uplink is backlogged, probes are this many times less frequent. With a larger factor,
 # relays would conclude that the authority had forgotten them, and would register again.
 BACKLOG_PROBE_SLOWDOWN_FACTOR = 2.5
+# A new consensus brings the next probes forward, which tell the relays of it, at about this rate.
+NEWS_PROBES_PER_S = 100
 # A relay's IPv6 address is probed once with each routine probe, and is delisted after this many misses.
 MAX_IPV6_MISSED_PROBES = 5
 # After this many misses, an IPv6 address is tried only once in this many probes, because the address may
@@ -155,6 +160,8 @@ class ReachabilityTester:
         self._rulings: dict[tuple[bytes, Address], ListingRuling] = {}
         self._probe_listed_relays(now)
         directory_client.listeners.append(self._probe_listed_relays)
+        directory_client.on_consensus.append(lambda consensus, now: self._tell_relays(now))
+        OutageReports(host, links, directory_client, self._is_silent)
         install_identity_handler(host, links, self._link_key)
         register_message_handler(host, links, MessageType.KNOCK, self._on_knock)
         register_message_handler(host, links, MessageType.DESCRIPTION, self._on_description)
@@ -230,6 +237,11 @@ class ReachabilityTester:
         target = self._targets.get((relay.key, relay.address))
         return (target.seen_at,) if target and target.seen_at else ()
 
+    def _is_silent(self, key: bytes) -> bool:
+        """Whether a listed relay has left, or has not answered for a while."""
+        relay = self._known_relays.relays.get(key)
+        return relay is None or self._targets[key, relay.address].misses >= SILENT_AFTER_PROBES
+
     def _listed(self, key: bytes) -> Relay | None:
         return (
             self._directory_client.current.get_reachable_or_outbound(relay_id(key))
@@ -266,6 +278,15 @@ class ReachabilityTester:
                 if history_entry.sustained or relay.capacity > self._periods.unscanned:
                     history_entry.sustained = max(history_entry.sustained, relay.capacity)
 
+    def _tell_relays(self, now: float) -> None:
+        """Each authority begins with other relays, so that they fetch from all of them evenly."""
+        spread_s = max(self._periods.retry, len(self._targets) / NEWS_PROBES_PER_S)
+        if self._periods.consensus <= self._periods.probe or self._is_overloaded():
+            return  # Every probe brings news anyway, or further ones would be lost.
+        for target in self._targets.values():
+            if not target.misses:
+                target.timer.set_no_later_than(now + spread_s * target.credential[0] / 256)
+
     def _add_target(self, key: bytes, address: Address, now: float) -> ProbeTarget:
         target = self._targets[key, address] = ProbeTarget(
             key, address, self._secret.sign(authority_credential_to_sign(key)), now
@@ -279,7 +300,8 @@ class ReachabilityTester:
         self.note_inbound_traffic(now)
         ruling = LISTING_RULINGS_BY_CODE.index(self._rule_on_request(key, address, link, now))
         addresses = encode_any_address(address) + encode_any_address(link.address)
-        link.send_message(MessageType.RULING, bytes([ruling]) + addresses, now)
+        serial = self._directory_client.consensus.serial.to_bytes(8)
+        link.send_message(MessageType.RULING, bytes([ruling]) + addresses + serial, now)
 
     def _rule_on_request(self, key: bytes, address: Address, link: Link, now: float) -> ListingRuling:
         source = link.address
@@ -324,7 +346,6 @@ class ReachabilityTester:
         if dead:
             # A firewall may have appeared, and the relay's own KNOCK would let a mere probe through it.
             target.probes_before_call = 0
-            self._known_relays.allow_free_readmission(target.key, target.address)
             self._stop_vouching(target, ListingRuling.UNREACHABLE)
             if (target.key, target.address) not in self._targets:
                 return
@@ -509,6 +530,7 @@ class ReachabilityTester:
         name = target.key, target.address
         enrolled, listed = self._known_relays.relays.get(target.key), self._listed(target.key)
         if enrolled and enrolled.address == target.address:
+            self._known_relays.allow_free_readmission(target.key, target.address)
             self._known_relays.remove(target.key)
         if target.rating:
             self._scanner.remove(target.rating)

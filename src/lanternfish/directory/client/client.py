@@ -47,12 +47,15 @@ class DirectoryClient:
         `authorities` overrides the authorities' addresses in the consensus.
         """
         self.current: RelayList | None = None  # The list in use, which follows `consensus` once it is saved.
+        self.changed_at = now  # When the node started, or the relays of the list in use last changed.
         self.unsaved_lists = UnsavedLists(host, self._use)
         # Callbacks for when the set of relays or the order of the hash ring changes.
         self.listeners: list[Callable[[float], None]] = []
         self.consensus = Consensus.empty(network)
         # Callbacks for every new consensus, even if no relay changed.
         self.on_consensus: list[Callable[[Consensus, float], None]] = []
+        # Callbacks for every list that is to come into use, before it has been saved.
+        self.on_list_verified: list[Callable[[RelayList, float], None]] = []
         # Callbacks for every list that comes into use as `current`, even if no relay changed.
         self.on_list_in_use: list[Callable[[RelayList], None]] = []
         # Whether the sources have answered or timed out at least once since startup.
@@ -81,6 +84,11 @@ class DirectoryClient:
     @property
     def upgrade_advice(self) -> UpgradeAdvice:
         return self.consensus.header.advice
+
+    @property
+    def changeover_s(self) -> float:
+        """How long nodes may go on using a list after others have the next."""
+        return self.periods.changeover * self.periods.slowdown_factor(len(self.consensus.records))
 
     @property
     def is_offline(self) -> bool:
@@ -228,11 +236,14 @@ class DirectoryClient:
 
     def _publish(self, now: float) -> None:
         self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())
+        listed = self._usable_relay_list()
+        for follower in self.on_list_verified:
+            follower(listed, now)
         # A node without a list has none to go back to, so a newcomer does not wait for its disk.
         if self.current is None or self._host.saves_at_once:
-            self._use(self._usable_relay_list(), now)
+            self._use(listed, now)
         else:
-            self.unsaved_lists.add(self._usable_relay_list(), now)
+            self.unsaved_lists.add(listed, now)
 
     def _use(self, new: RelayList, now: float) -> None:
         old, self.current = self.current, new
@@ -241,6 +252,7 @@ class DirectoryClient:
         for follower in self.on_list_in_use:
             follower(new)
         if old is None or _contents(old) != _contents(new):
+            self.changed_at = now
             for listener in list(self.listeners):
                 listener(now)
 

@@ -6,8 +6,7 @@ within the limit in `middle_sets.py`. A seeder pairs each guard with one long-li
 """
 
 import math
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 from itertools import filterfalse
 from types import MappingProxyType
@@ -15,6 +14,7 @@ from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6, provider_subnet
 from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.failed_relays import FailedRelays
 from lanternfish.directory.client.guard_sample import GuardSample
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, GuardFault, Guards
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S, Lane, Lanes
@@ -24,8 +24,8 @@ from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, Pat
 from lanternfish.directory.client.pinned_loads import PinnedLoads
 from lanternfish.directory.client.tenure import ListTime
 from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
-from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.host import Host, evict_oldest_entries
+from lanternfish.directory.relays import Relay, RelayList, Side, dialled_by_ipv6
+from lanternfish.host import Host
 
 GUARD_REVIEW_INTERVAL_S = 10.0
 PATH_BIAS_WARNING_INTERVAL_S = 3600.0
@@ -35,9 +35,6 @@ NO_ROOM_FOR_GUARDS_MESSAGE = (
     " room there"
 )
 
-AVOID_FAILED_RELAY_S = 20.0
-# When more failed relays than this are being avoided, the oldest entry is forgotten.
-MAX_AVOIDED_RELAYS = 1024
 # The weight factor of a relay that failed recently. It is not zero, because a tiny network may have no
 # alternative.
 FAILED_RELAY_WEIGHT = 1e-6
@@ -76,11 +73,11 @@ class PathSelector:
         self.guards = Guards()
         self._penalties = RelayPenalties()
         self._path_bias = PathBias()
+        self._suspicions = PathBias()  # The same, but without the failures that have an innocent cause.
         self._loads = PinnedLoads()
         self._middle_sets = MiddleSets(host.random)
         self._warned_at = -math.inf
-        # The time until which each recently failed relay is avoided, by relay id.
-        self._avoided_until: dict[bytes, float] = {}
+        self._failed = FailedRelays(self.guards)
         self._listed = RelayList(0, ())
         self._weights = PathWeights(self._listed)
         self._outbound_middles = OutboundMiddles(self._listed)
@@ -144,19 +141,28 @@ class PathSelector:
     def record_guard_use(self, guard: Relay) -> bool:
         return self._guard_sample.record_use(guard)
 
+    def confirmed_outage(self, now: float) -> set[bytes]:
+        """Returns the ids of the relays that the authorities cannot reach, if every guard is among them."""
+        silent = self._directory_client.rounds.outages.silent_ids(now)
+        return silent if all(guard.id in silent for guard in self._guard_sample.members) else set()
+
     def spare_guards(self, now: float) -> list[Relay]:
-        """Returns the relays that may be asked when every guard is dead. They are kept as guards are."""
+        """Returns the relays that may be asked when every guard is dead. They are kept as guards are.
+
+        In a confirmed outage, the silent relays count as unlisted, as they would be by the next list.
+        """
         self._spares.empty_if_forgotten()
         self._review_at = now
         self._review(now)
-        candidates, pool = self._guard_candidates()
+        (candidates, pool), gone = self._guard_candidates(), self.confirmed_outage(now)
+        self._failed.outage = gone or self._failed.outage
         taken = [relay for relay in self._listed.relays if relay.id in self._guard_sample]
         # In a small network, the guards may be all the candidates that there are.
-        if not self._ipv6_only and all(relay in taken for relay in candidates.relays):
+        if not self._ipv6_only and all(relay.id in gone or relay in taken for relay in candidates.relays):
             candidates = self._weights.others[self.side]
         self._spares.update_from_consensus(
-            lambda id: None if id in self._guard_sample else self._as_guard(id),
-            lambda spares: self._draw_guard(candidates, taken + spares),
+            lambda id: None if id in self._guard_sample or id in gone else self._as_guard(id),
+            lambda spares: self._draw_guard(candidates, taken + spares, gone),
             pool,
             self._time,
             now,
@@ -300,12 +306,10 @@ class PathSelector:
         return self._related(relay, others)
 
     def on_relay_failed(self, relay: Relay, now: float) -> None:
-        self._avoided_until.pop(relay.id, None)
-        self._avoided_until[relay.id] = now + AVOID_FAILED_RELAY_S
-        evict_oldest_entries(self._avoided_until, MAX_AVOIDED_RELAYS)
+        self._failed.add(relay.id, now)
 
     def has_failed_recently(self, relay: Relay, now: float) -> bool:
-        return now < self._avoided_until.get(relay.id, now)
+        return self._failed.is_avoided(relay.id, now)
 
     def penalise_relay(self, relay: Relay, now: float) -> None:
         """Lowers the weight of a relay that may have degraded a circuit. This never selects a new guard."""
@@ -339,9 +343,10 @@ class PathSelector:
             # the seeder's guards.
             path = path[:2]
         for relay in path:
-            self._avoided_until.pop(relay.id, None)
+            self._failed.discard(relay.id)
         self.guards.on_circuit_opened(path[0], now)
-        self._path_bias.record_build_outcome(path[0].id, True, now)
+        for record in self._path_bias, self._suspicions:
+            record.record_build_outcome(path[0].id, True, now)
 
     def on_loads_reported(self, path: Sequence[Relay], loads: Sequence[int], now: float) -> None:
         """Records the classes of load that a new circuit's hops have given."""
@@ -366,8 +371,14 @@ class PathSelector:
         """Records that the user itself closed the fraction `part` of its open circuits."""
         self._path_bias.reduce_cut_circuit_load(part)
 
-    def on_failure_beyond_guard(self, guard: Relay, now: float, *, opened: bool = False) -> None:
-        """Records that a circuit failed beyond its guard, at a stage when no peer could have caused that."""
+    def on_failure_beyond_guard(
+        self, guard: Relay, now: float, *, opened: bool = False, not_listed: bool = False
+    ) -> None:
+        """Records that a circuit failed beyond its guard, at a stage when no peer could have caused that.
+
+        During a changeover, an honest relay may not have the next hop on its list. Anybody could say so, and
+        the guard therefore gets fewer circuits all the same, but the user is not warned.
+        """
         if lane := self._lane(guard):
             # Path bias does not apply to a lane, because the guard has only one middle relay and so cannot
             # favour an accomplice.
@@ -375,17 +386,20 @@ class PathSelector:
             return
         if guard not in self.refresh_guards(now):
             return
-        if opened:
-            self._path_bias.reclassify_as_failure(guard.id, now)
-        else:
-            self._path_bias.record_build_outcome(guard.id, False, now)
+        client = self._directory_client
+        is_excused = not_listed and now < client.changed_at + client.changeover_s
+        for record in (self._path_bias,) if is_excused else (self._path_bias, self._suspicions):
+            if opened:
+                record.reclassify_as_failure(guard.id, now)
+            else:
+                record.record_build_outcome(guard.id, False, now)
         if now >= self._warned_at + PATH_BIAS_WARNING_INTERVAL_S and (message := self.warning(now)):
             self._warned_at = now
             self._host.report("warning", message=message)
 
     def warning(self, now: float) -> str | None:
         """Names a guard in use that fails most circuits, for as long as it does."""
-        rates = {guard.id: self._path_bias.success_rate(guard.id, now) for guard in self.guards.in_use(now)}
+        rates = {guard.id: self._suspicions.success_rate(guard.id, now) for guard in self.guards.in_use(now)}
         for id, rate in rates.items():
             if rate < WARN_BELOW_SUCCESS_RATIO * max(rates.values()):
                 return (
@@ -416,7 +430,7 @@ class PathSelector:
         if self._ipv6_only == self._host.has_ipv4:
             self._load_guards()
             self.guards.set_sampled_guards([])
-            self._avoided_until.clear()
+            self._failed.clear()
             self._review_at = now
         listed = self._directory_client.current
         if listed is None or (listed is self._listed and now < self._review_at):
@@ -425,6 +439,8 @@ class PathSelector:
             self._weights = _weigh(listed)
             if self.side is Side.DOWNLOAD:
                 self._outbound_middles = OutboundMiddles(listed)
+        if listed is not self._listed:
+            self._failed.outage = set()
         self._time.note_consensus(listed.serial, listed.went_back, now)
         self._listed, self._review_at = listed, now + GUARD_REVIEW_INTERVAL_S
         sample, (candidates, pool) = self._guard_sample, self._guard_candidates()
@@ -459,7 +475,7 @@ class PathSelector:
         return candidates, candidates.capacity
 
     def _as_dialled(self, guards: list[Relay]) -> list[Relay]:
-        return [_by_ipv6(relay) for relay in guards] if self._ipv6_only else guards
+        return [dialled_by_ipv6(relay) for relay in guards] if self._ipv6_only else guards
 
     def _lane(self, guard: Relay) -> Lane | None:
         return self._lanes.by_guard[guard.id] if self._lanes and guard.id in self._lane_middles else None
@@ -470,15 +486,16 @@ class PathSelector:
             return None
         return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
 
-    def _draw_guard(self, pool: WeightedRelayPool, members: list[Relay]) -> Relay | None:
+    def _draw_guard(
+        self, pool: WeightedRelayPool, members: list[Relay], gone: Container[bytes] = ()
+    ) -> Relay | None:
         """Draws a new guard, using only the weights from the consensus.
 
         The user's own circuit failures must not affect the draw, or an attacker who can break circuits could
         steer the choice.
         """
-        return pool.draw(self._random, partial(self._unrelated, members)) or pool.draw(
-            self._random, lambda relay: relay not in members
-        )
+        unrelated = pool.draw(self._random, lambda one: one.id not in gone and self._unrelated(members, one))
+        return unrelated or pool.draw(self._random, lambda one: one.id not in gone and one not in members)
 
     def _draw_lane_middle(self, guard: Relay, other_middles: list[Relay]) -> Relay | None:
         """Draws the middle relay for a seeder's lane.
@@ -572,11 +589,3 @@ class PathSelector:
             or any(provider_subnet(address, testing) in subnets for address in other.addresses)
             for other in others
         )
-
-
-def _by_ipv6(relay: Relay) -> Relay:
-    """Returns the relay's record with its IPv6 address first.
-
-    The IPv4 address is kept, because relays in one path must not share an IPv4 subnet either.
-    """
-    return replace(relay, address=relay.address6, address6=relay.address) if relay.address6 else relay

@@ -1,7 +1,8 @@
 """Looks for a newer consensus in rounds of requests, and decides when the next round is due.
 
 The first round asks every source at once, so that no single source can keep a returning node on an old
-consensus. Later rounds ask one source, and ask the next only if the first is slow.
+consensus. Later rounds ask one source, and ask the next only if the first is slow. A relay's probes and a
+user's checks (`list_checks.py`) bring a round forward when there is something to fetch.
 """
 
 import math
@@ -9,6 +10,8 @@ from collections.abc import Callable
 
 from lanternfish.directory.client.connectivity import Connectivity
 from lanternfish.directory.client.holder import ListHolder
+from lanternfish.directory.client.list_checks import ListChecks
+from lanternfish.directory.client.outages import Outages
 from lanternfish.directory.client.request import DirectoryRequest
 from lanternfish.directory.client.sources import AddressAndKey, RoundSources, SourceChooser
 from lanternfish.directory.consensus import Consensus
@@ -62,6 +65,9 @@ class FetchRounds:
         self.on_silence: list[Callable[[list[bytes], float], None]] = []
         self.connectivity = Connectivity(host, links, held, self._advance)
         self.chooser = SourceChooser(host, held, self.connectivity, caches, authorities)
+        self.outages = Outages(host, links, held)
+        self._checks = ListChecks(host, links, held, self.chooser, self.refresh_soon)
+        self.on_part.append(self._checks.on_part)
         self._host = host
         self._links = links
         self._held = held
@@ -113,6 +119,7 @@ class FetchRounds:
 
     def note_path_selection(self, now: float) -> None:
         """Records that the user is choosing a path, which restores the full rate of consensus polling."""
+        self._checks.note_path_selection(now)
         if not self._in_round:
             self._timer.set_no_later_than(max(now, self._due_if_used))
 
@@ -185,7 +192,11 @@ class FetchRounds:
         is_urgent = not (
             self._held.current or request.is_large_document or self.connectivity.was_refused_as_busy
         )
+        earlier_link = request.link
         request.request_missing_parts(now, copies=2 if is_urgent else 1)
+        is_last_resort = self._sources.guard_keys and request in self._at_authorities
+        if is_last_resort and request.link and request.link is not earlier_link:
+            self.outages.ask(request.link, request.key, now)
         # An authority that holds back its list still answers pings.
         is_unanswered = not (self._held.current or self.connectivity.ever_answered)
         if is_unanswered and self.connectivity.silent_rounds and request.link and request.link.is_open:
@@ -193,12 +204,14 @@ class FetchRounds:
 
     def _rest(self, now: float) -> None:
         """Asks nobody until the user chooses a path, and then asks every guard, as after a restart."""
+        self._checks.suspend()
         self.connectivity.silence.reset()
         self.connectivity.silent_rounds = self.connectivity.busy_rounds = 0
         self._has_rested, self._due_if_used = True, now + MIN_FETCH_ROUND_INTERVAL_S
         self._timer.set(now + self._held.periods.follow)
 
     def _begin_round(self, now: float) -> None:
+        self._checks.suspend()
         self.connectivity.silence.stop_watching()
         self._answered_by = []
         self._sources = self.chooser.for_round(self._preferred, now)
@@ -294,6 +307,8 @@ class FetchRounds:
             self.connectivity.silence.watch(now)
         pause = self._pause() * self._host.random.uniform(0.9, 1.1)
         may_rest = self.chooser.is_user and self._held.current is not None and self._answers > 0
+        if may_rest:
+            self._checks.resume(now)
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
         if self.catches_up_in_one_round:

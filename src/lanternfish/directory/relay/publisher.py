@@ -483,6 +483,9 @@ class RelayPublisher:
         ruling = LISTING_RULINGS_BY_CODE[min(reader.uint(1), len(LISTING_RULINGS_BY_CODE) - 1)]
         subject = read_any_address(reader)
         contact.sees_us_at = read_any_address(reader)[0]
+        # A refused relay is not probed, but may still be the guard from which a user fetches its lists.
+        if reader.remaining and contact.knock_backoff > self._periods.probe:
+            self._note_serial(reader.uint(8), contact, link.address, now)
         if subject == self._outbound_address:
             contact.outbound_ruling = ruling
         elif subject == self._relay.address:
@@ -519,14 +522,14 @@ class RelayPublisher:
                 contact.ruling = ListingRuling.CHECKING
             # The side is saved, because the authority will not let the relay change sides from now on.
             self._remember_side(SAVED_SIDE_KEY)
-            # A probe that announces another consensus triggers a fetch. This is rate-limited, so that one
-            # authority cannot make the relay fetch only from itself.
-            if (
-                serial not in (0, self._directory_client.consensus.serial)
-                and now > contact.hinted_at + self._periods.probe / 2
-            ):
-                contact.hinted_at = now
-                self._directory_client.rounds.refresh_soon(now, member.address)
+            self._note_serial(serial, contact, member.address, now)
+
+    def _note_serial(self, serial: int, contact: AuthorityContact, address: Address, now: float) -> None:
+        """Fetches a consensus that an authority has named, but so rarely that it cannot shut others out."""
+        is_news = serial not in (0, self._directory_client.consensus.serial)
+        if is_news and now > contact.hinted_at + self._periods.probe / 2:
+            contact.hinted_at = now
+            self._directory_client.rounds.refresh_soon(now, address)
 
     def _describe(self, link: Link, now: float, nonce: bytes = b"", *, is_stranger: bool = False) -> None:
         """Answers a probe with the relay's description.

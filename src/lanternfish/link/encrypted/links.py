@@ -204,6 +204,10 @@ class Links:
         """Like `has_received_since`, but incoming links count too."""
         return self.has_received_since(then) or any(link.heard_at > then for link in self._incoming)
 
+    @property
+    def has_outgoing_circuits(self) -> bool:
+        return any(link.circuits for link in self._outgoing.values())
+
     def open_outgoing_addresses(self) -> list[Address]:
         return [link.address for link in self._outgoing.values() if link.is_open]
 
