@@ -64,6 +64,7 @@ If you read only a few entries, read these five:
 | [Home lines](home-lines.md) | What can a relay behind NAT do, and how does it detect that it is behind NAT? |
 | [Measuring relays](capacity.md) | How can authorities cheaply measure relays that may lie about their capacity? |
 | [The ring](ring.md) | How is the ring's order kept unpredictable, while seeders and downloaders always agree on it? |
+| [The changeover](changeover.md) | How do a publisher's and a reader's quorums meet while they hold different lists, and how soon does everybody have the next? |
 | [Path weights](path-weights.md) | How should relays be chosen, so that they are all equally loaded? |
 
 ## Finding seeders

@@ -19,7 +19,7 @@ from lanternfish.directory.addresses import format_address, parse_address
 from lanternfish.directory.authority.votes import Vote, merge_votes
 from lanternfish.directory.consensus import Consensus, SignedHeader, decode_relay_records
 from lanternfish.directory.enrolment import encode_relay_description, read_relay_description
-from lanternfish.directory.messages import ConsensusPart, ConsensusRequest
+from lanternfish.directory.messages import ConsensusPart, ConsensusRequest, OutagePage
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.link.encrypted import handshake
 from lanternfish.link.lines.meters import DelayMeter
@@ -31,6 +31,7 @@ from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescri
 from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt, DescriptorPage
 from lanternfish.rendezvous.proof_of_work import ProofOfWork, ProofOfWorkQuote
+from lanternfish.rendezvous.ring_place import RingPlace
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, Topic
 from lanternfish.swarm import bits, messages
 from lanternfish.transport.frames import Ack
@@ -145,6 +146,7 @@ def _catalogue(data: bytes) -> None:
 directory_formats = _formats(
     (_stable(ConsensusRequest), ConsensusRequest.from_holder(CONSENSUS, bytes(8), (1, 2)).encode()),
     (_stable(ConsensusPart), ConsensusPart(bytes(8), 1, bytes(8), 2, 1, b"data").encode()),
+    (_stable(OutagePage), OutagePage.of(bytes(32), 1, [True, False]).encode()),
     (_stable(Network), NETWORK.encode()),
     (_stable(SignedHeader), HANDOVER.signed.encode()),
     *((_record, encode_relay(relay)) for relay in RELAYS),
@@ -166,7 +168,12 @@ rendezvous_formats = _formats(
         Announcement(bytes(32), bytes(16), 9, ProofOfWork(), bytes(ENCRYPTED_DESCRIPTOR_SIZE)).encode(),
     ),
     (_stable(AnnouncementReceipt), AnnouncementReceipt(True, False, ProofOfWorkQuote(bytes(8), 3)).encode()),
-    (_stable(DescriptorPage), DescriptorPage(0, 1, 2, False, (bytes(ENCRYPTED_DESCRIPTOR_SIZE),)).encode()),
+    (
+        _stable(DescriptorPage),
+        DescriptorPage(
+            0, 1, 2, False, (bytes(ENCRYPTED_DESCRIPTOR_SIZE),), place=RingPlace(8, 1, False, 9)
+        ).encode(),
+    ),
     (_stable(Invitation), Invitation(1, bytes(16), bytes(16), b"hello").encode()),
     (_descriptor, PEER.encode()),
     (TOPIC.decrypt_descriptor, TOPIC.encrypt_descriptor(PEER.encode(), Random(1))),

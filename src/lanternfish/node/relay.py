@@ -17,6 +17,7 @@ from lanternfish.relay.trains import TrainSender
 from lanternfish.relay.turns import GuardLine
 from lanternfish.rendezvous.relay import create_last_hop_services
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
+from lanternfish.rendezvous.relay.own_places import OwnPlaces
 from lanternfish.wire import Address
 
 # Outgoing links are limited because any user can make a relay open a link to every other listed relay.
@@ -65,7 +66,8 @@ class RelayNode:
             address6,
             contact,
         )
-        self._descriptors = DescriptorStore(host, timings_for_network(network).demand, now)
+        places = OwnPlaces(self.directory_client, relay_id(identity.public))
+        self._descriptors = DescriptorStore(host, timings_for_network(network).demand, now, places)
         served = create_last_hop_services(host, self._descriptors)
         self.circuit_table = CircuitTable(
             host, self.links, self.publisher.onion_keys, self.directory_client, served

@@ -8,6 +8,7 @@ from enum import IntEnum
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, CircuitEnd, CloseReason, LastHopService
 from lanternfish.rendezvous.proof_of_work import ProofOfWork, ProofOfWorkQuote
+from lanternfish.rendezvous.ring_place import DAY_NUMBER_SIZE, RingPlace
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, RING_POSITION_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 
@@ -91,6 +92,16 @@ def handler_as_service(
     return serve
 
 
+def ring_request_ending(day: int) -> bytes:
+    """Returns the end of an ANNOUNCE or a LOOK_UP. The day says which order of the ring is meant."""
+    return DEFER_UNTIL_CONFIRMED + day.to_bytes(DAY_NUMBER_SIZE)
+
+
+def day_in(ending: bytes) -> int | None:
+    day = ending[len(DEFER_UNTIL_CONFIRMED) :][:DAY_NUMBER_SIZE]
+    return int.from_bytes(day) if len(day) == DAY_NUMBER_SIZE else None
+
+
 def act_when_confirmed(
     circuit_end: CircuitEnd, rest_of_request: Reader, action: Callable[[float], bytes], now: float
 ) -> bytes:
@@ -161,18 +172,21 @@ class AnnouncementReceipt:
     # For this many seconds, nothing evicts the slot. Relays of earlier releases do not say.
     lease_s: int | None = None
     left_s: int | None = None  # How long the slot would have lasted without this announcement. Likewise.
+    place: RingPlace | None = None  # Given if the announcement named its day.
 
     def encode(self) -> bytes:
         outcome = _STORED_BUT_EXPOSED if self.stored and self.exposed else self.stored
         times = b"".join(one.to_bytes(2) for one in (self.lease_s, self.left_s) if one is not None)
-        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm]) + times
+        place = self.place.encode() if self.place else b""
+        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm]) + times + place
 
     @classmethod
     def read(cls, reader: Reader) -> "AnnouncementReceipt":
         outcome, hot, price = reader.uint(1), bool(reader.uint(1)), ProofOfWorkQuote.read(reader)
         alarm, lease_s = bool(reader.uint(1)), reader.uint(2) if reader.remaining else None
         left_s = reader.uint(2) if reader.remaining else None
-        return cls(bool(outcome), hot, price, alarm, outcome == _STORED_BUT_EXPOSED, lease_s, left_s)
+        exposed = outcome == _STORED_BUT_EXPOSED
+        return cls(bool(outcome), hot, price, alarm, exposed, lease_s, left_s, RingPlace.read(reader))
 
 
 @dataclass(frozen=True, slots=True)
@@ -191,17 +205,20 @@ class DescriptorPage:
     refilling: bool = (
         False  # Whether the relay restarted so lately that seeders may have yet to announce again.
     )
+    place: RingPlace | None = None  # Given if the lookup named its day.
 
     def encode(self) -> bytes:
         serials = self.after.to_bytes(4) + self.through.to_bytes(4) + self.latest.to_bytes(4)
         descriptors = bytes([len(self.descriptors)]) + b"".join(self.descriptors)
-        return serials + bytes([self.hot]) + descriptors + b"\1" * self.refilling
+        ending = bytes([self.refilling]) + self.place.encode() if self.place else b"\1" * self.refilling
+        return serials + bytes([self.hot]) + descriptors + ending
 
     @classmethod
     def read(cls, reader: Reader) -> "DescriptorPage":
         after, through, latest, hot = reader.uint(4), reader.uint(4), reader.uint(4), bool(reader.uint(1))
         descriptors = tuple(reader.take(ENCRYPTED_DESCRIPTOR_SIZE) for _ in range(reader.uint(1)))
-        return cls(after, through, latest, hot, descriptors, bool(reader.remaining and reader.uint(1)))
+        refilling = bool(reader.remaining and reader.uint(1))
+        return cls(after, through, latest, hot, descriptors, refilling, RingPlace.read(reader))
 
 
 @dataclass(frozen=True, slots=True)

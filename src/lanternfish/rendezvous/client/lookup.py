@@ -10,11 +10,11 @@ from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.client.seen_descriptors import DescriptorT, SeenDescriptors
 from lanternfish.rendezvous.messages import (
-    DEFER_UNTIL_CONFIRMED,
     DescriptorPage,
     ServiceCommand,
     ServiceRequest,
     last_hop_failed,
+    ring_request_ending,
 )
 from lanternfish.rendezvous.topic import (
     DESCRIPTOR_REPLICAS,
@@ -376,9 +376,10 @@ class _RingReader:
                 self._cursor, self._unanswered, self._rate_limited = 0, 0, False
                 self._signers.clear()
                 flags = bytes([lookup.flood_alarm_raised, self._first and lookup.counts_as_download])
+                request = self._topic.position + flags + ring_request_ending(self._topic.day)
                 self._circuit = circuits.build(
                     path,
-                    bytes([ServiceRequest.LOOK_UP]) + self._topic.position + flags + DEFER_UNTIL_CONFIRMED,
+                    bytes([ServiceRequest.LOOK_UP]) + request,
                     now,
                     on_open=self._on_circuit_open,
                     on_cell=self._receive,

@@ -2,6 +2,7 @@
 
 A relay that was cut off has missed what was announced meanwhile, and does not know it. So this lookup reads
 so many of a topic's replicas and reserves that one of them must be among any four that hold a descriptor.
+It counts only those that belong to the ring by their own lists too (`ring_place.py`).
 """
 
 import math
@@ -17,12 +18,14 @@ from lanternfish.rendezvous.client.lookup import (
     EMPTY_RING_RELAY_ROTATION_INTERVAL_S,
     FAST_POLL_INTERVAL_S,
     PARALLEL_RING_READERS,
+    SLOW_POLL_INTERVAL_S,
     DescriptorLookup,
     _RingReader,
 )
 from lanternfish.rendezvous.client.seen_descriptors import DescriptorT
 from lanternfish.rendezvous.messages import DescriptorPage
-from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS, RESERVE_DESCRIPTOR_REPLICAS, Topic
+from lanternfish.rendezvous.ring_place import TOPIC_RING_SIZE, RingPlace
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS, Topic
 
 # The silent ring relays are given up once the others have gone on answering for this long.
 QUORUM_PATIENCE_S = 25.0
@@ -33,6 +36,11 @@ VISITORS = 2
 # Hundreds of watchers make a topic hot. Each of their readers then pauses for about this long between brief
 # visits, so that 99 watchers in a hundred hear of a change within 45 s.
 HOT_WATCH_PAUSE_S = 50.0
+# The lookup believes that the ring is changing only if this many relays say so.
+CHANGEOVER_WITNESSES = 2
+# If replicas go on saying that a newer list has replaced them for this fraction of a changeover, the user's
+# guards or its disk are keeping that list from it. The lookup then reads the whole ring again.
+OUTDATED_AFTER_CHANGEOVER_FRACTION = 1 / 3
 
 # Why a lookup needs to wait no longer. Only a quorum shows that nothing was missed. Otherwise no path leads
 # to the relays that have not answered, or they have had their time.
@@ -57,6 +65,10 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
     ) -> None:
         super().__init__(host, circuits, directory_client, uri, now, decode, on_descriptor)
         self._answerers: dict[bytes, None] = {}
+        self._places: dict[bytes, RingPlace] = {}  # What each of the ring's relays last said of its place.
+        self._had_quorum = self._has_met_changeover = False
+        self._reread_at = math.inf
+        self._is_outdated = False  # Whether the ring is being read again, since the list seems outdated.
         self._last_page_at = math.inf
         self._patience_left_s = QUORUM_PATIENCE_S
         self._readers += [_Visitor(self, now) for _ in range(VISITORS)]
@@ -67,14 +79,15 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         return frozenset(relay.id for relay in ring if relay.id in self._answerers)
 
     def ending(self, now: float) -> Ending | None:
-        """Returns why there is no need to wait for more relays, or None if there is."""
+        """Returns why there is no need to wait for more relays, or None if there is.
+
+        The lookup goes on until it has a quorum. That stands, unless the ring has moved and left it behind.
+        """
         if not self.answered:
             return None
         ring = self._replicas_and_reserves(self._topic(now))
         unheard = [relay for relay in ring if relay.id not in self._answerers]
-        # A publisher reaches fewer than four relays of a tiny network, so three are read even there.
-        is_enough = len(ring) - len(unheard) >= min(PARALLEL_RING_READERS, len(ring) - 1)
-        if ring and is_enough and len(unheard) < DESCRIPTOR_REPLICAS:
+        if self._had_quorum or _leaves_quorum(ring, unheard):
             return "quorum"
         paths = self._circuits.paths
         guards = [guard for guard, _ in paths.lanes_in_use(now)]
@@ -82,7 +95,8 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
             paths.path_from_guard(guard, now, last=relay) for guard in guards for relay in unheard
         ):
             return "all in reach"  # The others are the guard or the middle of each of a seeder's lanes.
-        return "patience" if self._patience_left_s <= 0 else None
+        longer_s = self._directory_client.changeover_s * self._has_met_changeover
+        return "patience" if self._patience_left_s + longer_s <= 0 else None
 
     @property
     def has_read_everything(self) -> bool:
@@ -90,7 +104,11 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         return all(reader.is_up_to_date for reader in self._readers[:PARALLEL_RING_READERS])
 
     def _replicas_and_reserves(self, topic: Topic) -> list[Relay]:
-        return self._ring(topic, DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS)
+        return self._ring(topic, TOPIC_RING_SIZE)
+
+    def _has_heard_enough(self, now: float) -> bool:
+        ring = self._replicas_and_reserves(self._topic(now))
+        return _leaves_quorum(ring, [relay for relay in ring if relay.id not in self._answerers])
 
     def _note_page(self, reader: _RingReader, page: DescriptorPage, is_last: bool, now: float) -> None:
         if page.refilling:
@@ -100,20 +118,59 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         if self.answered:
             self._patience_left_s -= min(max(0, now - self._last_page_at), LONGEST_COUNTED_PAUSE_S)
             self._last_page_at = now
-        if is_last and reader._topic == self._topic(now):
-            ring = self._replicas_and_reserves(reader._topic)
-            heard = {*self._answerers, reader.relay_id}
-            self._answerers = {relay.id: None for relay in ring if relay.id in heard}
+        if reader._topic != self._topic(now):
+            return
+        ring = self._replicas_and_reserves(reader._topic)
+        usual = ring[:TOPIC_RING_SIZE]  # A further replica stands beyond them by any list.
+        places = self._places | {reader.relay_id: page.place}
+        self._places = {relay.id: place for relay in usual if (place := places.get(relay.id))}
+        disputing = [id for id, place in self._places.items() if not place.counts_in_quorum(len(usual))]
+        self._has_met_changeover |= len(disputing) >= CHANGEOVER_WITNESSES
+        heard = {*self._answerers, reader.relay_id if is_last else b""}.difference(disputing)
+        self._answerers = {relay.id: None for relay in ring if relay.id in heard}
+        self._notice_outdated_list(ring, now)
+        self._had_quorum |= self._has_heard_enough(now)
+
+    def _notice_outdated_list(self, ring: list[Relay], now: float) -> None:
+        """Withdraws the quorum if so many relays have left the ring that the others could not form one."""
+        held = self._directory_client.current
+        assert held
+        size = len(ring[:TOPIC_RING_SIZE])
+        ahead = {id: place for id, place in self._places.items() if place.counter > held.counter}
+        gone = [one for one in ring if one.id in ahead and not ahead[one.id].counts_in_quorum(size)]
+        replaced = [
+            one
+            for one in ring[:DESCRIPTOR_REPLICAS]
+            if one in gone or (one.id in ahead and ahead[one.id].has_left(DESCRIPTOR_REPLICAS, held))
+        ]
+        if len(replaced) < CHANGEOVER_WITNESSES:
+            self._reread_at, self._is_outdated = math.inf, False
+            return
+        pause_s = OUTDATED_AFTER_CHANGEOVER_FRACTION * self._directory_client.changeover_s
+        self._reread_at = min(self._reread_at, now + pause_s)
+        if now >= self._reread_at:
+            self._reread_at, self._is_outdated, self._answerers = now + 2 * pause_s, True, {}
+            for visitor in self._readers[PARALLEL_RING_READERS:]:
+                visitor.poll_now()
+        if self._had_quorum and self._is_outdated and not _leaves_quorum(ring, gone):
+            self._had_quorum, self._patience_left_s = False, QUORUM_PATIENCE_S
+
+
+def _leaves_quorum(ring: list[Relay], unheard: list[Relay]) -> bool:
+    # A publisher reaches fewer than four relays of a tiny network, so three are read even there.
+    is_enough = len(ring) - len(unheard) >= min(PARALLEL_RING_READERS, len(ring) - 1)
+    return bool(ring) and is_enough and len(unheard) < DESCRIPTOR_REPLICAS
 
 
 class _Visitor(_RingReader):
-    """Reads one unheard relay after another, the reserves first, until the lookup has its ending."""
+    """Reads one unheard relay after another, the reserves first, until the lookup has a quorum."""
 
     _lookup: QuorumLookup[Any]
 
     def __init__(self, lookup: QuorumLookup[Any], now: float) -> None:
         super().__init__(lookup, now, rotates=False)
         self._first = False
+        self._tried_at = now
 
     def _candidates(self, now: float) -> list[Relay]:
         lookup = self._lookup
@@ -130,11 +187,22 @@ class _Visitor(_RingReader):
         return is_idle or super()._should_move(now)
 
     def _build(self, now: float) -> None:
-        if not self._lookup.ending(now):
-            super()._build(now)
+        lookup = self._lookup
+        needs_more = lookup._is_outdated or not lookup._had_quorum
+        if lookup.answered and (not needs_more or lookup._has_heard_enough(now)):
+            return
+        # Once the owner has been told that the others are silent, they are tried only now and then.
+        if lookup.ending(now) not in (None, "quorum") and now < self._tried_at + SLOW_POLL_INTERVAL_S:
+            self._timer.set(self._tried_at + SLOW_POLL_INTERVAL_S)
+            return
+        self._tried_at = now
+        super()._build(now)
 
     def _read(self, encoded: bytes, now: float) -> None:
-        relay_id = self.relay_id
+        lookup, relay_id = self._lookup, self.relay_id
         super()._read(encoded, now)
-        if relay_id in self._lookup._answerers and not self._lookup._closed:
+        place, size = lookup._places.get(relay_id), len(lookup._replicas_and_reserves(self._topic))
+        if is_disputing := place and not place.counts_in_quorum(size):
+            lookup._avoided_until[relay_id] = now + lookup._directory_client.changeover_s
+        if (is_disputing or relay_id in lookup._answerers) and not lookup._closed:
             self._leave(FAST_POLL_INTERVAL_S, now)  # The usual readers may complete the quorum meanwhile.

@@ -6,6 +6,7 @@ its pages say that it is refilling, so that nobody concludes anything from what 
 
 import math
 from collections import OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from statistics import median_low
@@ -27,10 +28,13 @@ from lanternfish.rendezvous.messages import (
     ServiceCommand,
     TopicTally,
     act_when_confirmed,
+    day_in,
     shared_claim,
 )
 from lanternfish.rendezvous.relay.demand import DemandCounter
+from lanternfish.rendezvous.relay.own_places import OwnPlaces
 from lanternfish.rendezvous.relay.saved_slots import SavedSlot, SavedSlots
+from lanternfish.rendezvous.ring_place import RingPlace
 from lanternfish.rendezvous.topic import RING_POSITION_SIZE
 from lanternfish.wire import Reader
 
@@ -86,6 +90,9 @@ SECOND_PAGE_DELAY_S = 0.02
 HOT_TOPIC_LOOKUPS_PER_S = 5.0
 HOT_TOPIC_READERS = 200
 LOOKUP_RATE_WINDOW_S = 20.0
+
+# Returns the relay's place, at the given time, for the topic of one request.
+_Locate = Callable[[float], RingPlace | None]
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -184,8 +191,11 @@ class _StoredTopic:
 class DescriptorStore:
     """Handles the ANNOUNCE, LOOK_UP and TALLY requests at a ring relay."""
 
-    def __init__(self, host: Host, demand_period: float, now: float = 0.0) -> None:
+    def __init__(
+        self, host: Host, demand_period: float, now: float = 0.0, places: OwnPlaces | None = None
+    ) -> None:
         self._host = host
+        self._places = places
         self._demand = DemandCounter(host, demand_period)
         self._salts = proof_of_work.SaltIssuer(host)
         self._topics: dict[bytes, _StoredTopic] = {}
@@ -195,8 +205,8 @@ class DescriptorStore:
         self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
         # Slots in later places are exposed, so their seeders renew them soon in any case.
-        places = int(MAX_SAFE_STORE_FRACTION * MAX_STORED_DESCRIPTORS)
-        self._saved = SavedSlots(host, places, self._slots_to_save)
+        safe_slots = int(MAX_SAFE_STORE_FRACTION * MAX_STORED_DESCRIPTORS)
+        self._saved = SavedSlots(host, safe_slots, self._slots_to_save)
         self._has_stored = host.load_saved_value(SAVED_HAS_STORED_KEY) is not None
         self._whole_at = now + REFILL_S if self._has_stored else -math.inf
         self._restore(now)
@@ -220,10 +230,19 @@ class DescriptorStore:
         if score < MIN_ANNOUNCEMENT_POW_SCORE:
             self._host.drops["announcement lacks proof of work"] += 1
             return None
-        return act_when_confirmed(circuit_end, request, partial(self._store, announcement, score), now)
+        ending = request.read_remaining()
+
+        def store(now: float) -> bytes:
+            place = self._locate(day_in(ending), position, now)
+            return self._store(announcement, score, now) + (place.encode() if place else b"")
+
+        return act_when_confirmed(circuit_end, Reader(ending), store, now)
+
+    def _locate(self, day: int | None, position: bytes, now: float) -> RingPlace | None:
+        return self._places.place(day, position, now) if self._places and day is not None else None
 
     def _store(self, announcement: Announcement, score: int, now: float) -> bytes:
-        """Stores an announcement unless it is outbid, and returns the encoded receipt."""
+        """Stores an announcement unless it is outbid, and returns the encoded receipt, up to its place."""
         position, claim = announcement.position, announcement.claim
         lapses_at = self._salts.expires_at(announcement.proof.salt, now)
         bid = score if lapses_at > now else 0
@@ -273,12 +292,21 @@ class DescriptorStore:
         position = request.take(RING_POSITION_SIZE)
         flags = request.take(min(2, request.remaining))
         page = self._first_page(self._topics.get(position) or _StoredTopic(now, self._whole_at), now)
-        add_reader = partial(self._add_reader, circuit_end, position, flags, page.hot, page.through)
-        act_when_confirmed(circuit_end, request, add_reader, now)
-        return page.encode()
+        ending = request.read_remaining()
+        locate = partial(self._locate, day_in(ending), position)
+        add_reader = partial(self._add_reader, circuit_end, position, flags, page.hot, page.through, locate)
+        act_when_confirmed(circuit_end, Reader(ending), add_reader, now)
+        return replace(page, place=locate(now)).encode()
 
     def _add_reader(
-        self, circuit_end: CircuitEnd, position: bytes, flags: bytes, hot: bool, through: int, now: float
+        self,
+        circuit_end: CircuitEnd,
+        position: bytes,
+        flags: bytes,
+        hot: bool,
+        through: int,
+        locate: _Locate,
+        now: float,
     ) -> bytes:
         """Counts a confirmed lookup, and starts sending the descriptors that follow the first page."""
         topic = self._topic(position, now)
@@ -286,7 +314,7 @@ class DescriptorStore:
         topic.note_alarm(flags[:1], now)
         if any(flags[1:2]):  # This flag marks a download's first lookup.
             self._demand.record_download(position, now)
-        reader = _ReaderSession(self._scheduler, circuit_end, topic)
+        reader = _ReaderSession(self._scheduler, circuit_end, topic, locate)
         topic.readers[reader] = None
         circuit_end.on_cell = reader.on_cell
         circuit_end.on_close = partial(self._reader_left, position, reader)
@@ -428,9 +456,21 @@ class _ReaderSession:
     Each poll states how far the downloader has read, so the relay keeps no retransmission state.
     """
 
-    __slots__ = ("_after", "_circuit_end", "_pages_owed", "_scheduler", "_sent_at", "_timer", "_topic")
+    __slots__ = (
+        "_after",
+        "_circuit_end",
+        "_locate",
+        "_pages_owed",
+        "_scheduler",
+        "_sent_at",
+        "_timer",
+        "_topic",
+    )
 
-    def __init__(self, scheduler: "_PageScheduler", circuit_end: CircuitEnd, topic: _StoredTopic) -> None:
+    def __init__(
+        self, scheduler: "_PageScheduler", circuit_end: CircuitEnd, topic: _StoredTopic, locate: _Locate
+    ) -> None:
+        self._locate = locate
         self._scheduler = scheduler
         self._circuit_end = circuit_end
         self._topic = topic
@@ -461,7 +501,7 @@ class _ReaderSession:
     def send_page(self, now: float) -> bool:
         """Sends the next page of descriptors, and returns whether another page should follow."""
         page = self._topic.descriptor_page(self._after, DESCRIPTORS_PER_CELL, now)
-        self._circuit_end.send(ServiceCommand.PAGE, page.encode(), now)
+        self._circuit_end.send(ServiceCommand.PAGE, replace(page, place=self._locate(now)).encode(), now)
         self._after, self._sent_at = page.through, now
         self._pages_owed -= 1
         return self._pages_owed > 0 and page.through < page.latest

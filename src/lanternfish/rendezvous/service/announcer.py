@@ -29,6 +29,7 @@ from lanternfish.rendezvous.messages import (
     MAX_SLOT_LIFETIME_S,
     shared_claim,
 )
+from lanternfish.rendezvous.ring_place import TOPIC_RING_SIZE
 from lanternfish.rendezvous.service.copy_turns import CopyTurns
 from lanternfish.rendezvous.service.placement import (
     INITIAL_RETRY_BACKOFF_S,
@@ -43,7 +44,6 @@ from lanternfish.rendezvous.topic import (
     DESCRIPTOR_REPLICAS,
     HOT_TOPIC_REPLICAS,
     MAX_CLOCK_SKEW_S,
-    RESERVE_DESCRIPTOR_REPLICAS,
     Topic,
     plausible_times,
     rest_of_topic_day_s,
@@ -218,11 +218,11 @@ class PublishedDescriptor:
         """Whether downloaders can find the descriptor.
 
         That takes two replicas, because a lookup reads three of the four. One is enough if all the other
-        replicas are failing.
+        replicas are failing. A relay does not count if a newer list sends downloaders elsewhere.
         """
         for topic in self._topics:
             placements = [each for each in self._placements.values() if each.topic == topic]
-            stored = sum(each.is_held for each in placements)
+            stored = sum(each.is_held and not self._is_displaced(each) for each in placements)
             if stored < 2 and not (stored and all(each.is_held or each.failing for each in placements)):
                 return False
             if self.needs_every_replica and not self._is_at_every_replica(topic, placements):
@@ -231,16 +231,34 @@ class PublishedDescriptor:
 
     def _is_at_every_replica(self, topic: Topic, placements: list[Placement]) -> bool:
         """Reserves may stand in. A ring that is too small to have them all needs only those in reach."""
-        relays, size = (
-            self.announcer.directory_client.current,
-            DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS,
-        )
-        if relays is None:
-            return False
-        ring = relays.ring_successors(topic.day, topic.position, size)
-        if sum(each.is_held and each.relay in ring for each in placements) >= DESCRIPTOR_REPLICAS:
+        ring = self._ring(topic)
+        held = [each for each in placements if each.is_held and each.relay in ring]
+        disputed = sum(map(self._disputes_ring, held))
+        if len(held) - disputed >= DESCRIPTOR_REPLICAS:
             return True
-        return len(ring) < size and all(each.is_held or each.failing or each.refused for each in placements)
+        has_tried_all = all(each.is_held or each.failing or each.refused for each in placements)
+        # One relay's word does not hold a publication up, as its refusal would not.
+        return 0 < len(ring) < TOPIC_RING_SIZE and has_tried_all and disputed < min(2, len(held))
+
+    def _ring(self, topic: Topic) -> list[Relay]:
+        relays = self.announcer.directory_client.current
+        return relays.ring_successors(topic.day, topic.position, TOPIC_RING_SIZE) if relays else []
+
+    def _is_displaced(self, placement: Placement) -> bool:
+        """Whether a newer list has put a relay beyond the replicas, and further than our own list does."""
+        relays, place = self.announcer.directory_client.current, placement.place
+        if not (relays and place and place.has_left(DESCRIPTOR_REPLICAS, relays)):
+            return False
+        return placement.relay in self._ring(placement.topic)[: place.index]
+
+    def _disputes_ring(self, placement: Placement) -> bool:
+        """Whether a relay has said that some readers' quorums may leave it out."""
+        place = placement.place
+        return place is not None and not place.counts_in_quorum(len(self._ring(placement.topic)))
+
+    def awaits_changeover_at(self, placement: Placement) -> bool:
+        """Whether the descriptor may count as stored as soon as this relay's lists agree with ours."""
+        return self.needs_every_replica and self._disputes_ring(placement) and not self.is_stored
 
     @property
     def holders(self) -> list[tuple[Topic, bytes]]:
@@ -366,14 +384,13 @@ class PublishedDescriptor:
             return []
         chosen: list[Relay] = []
         working, with_room, hot = 0, 0, False
-        for relay in relays.ring_successors(
-            topic.day, topic.position, DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS
-        ):
+        for relay in self._ring(topic):
             if working < DESCRIPTOR_REPLICAS:
                 placement = self._placements.get((topic, relay.id))
                 chosen.append(relay)
                 working += placement is None or not (
-                    placement.failing or (self.needs_every_replica and placement.refused)
+                    placement.failing
+                    or (self.needs_every_replica and (placement.refused or self._disputes_ring(placement)))
                 )
                 hot |= placement is not None and placement.hot
                 with_room += placement is not None and placement.stored and not placement.contested

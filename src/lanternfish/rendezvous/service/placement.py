@@ -7,15 +7,16 @@ from lanternfish.directory import Relay
 from lanternfish.host import no_op_callback
 from lanternfish.onion import Circuit, CloseReason
 from lanternfish.rendezvous.messages import (
-    DEFER_UNTIL_CONFIRMED,
     FLOOD_ALARM_DURATION_S,
     MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
     AnnouncementReceipt,
     ServiceRequest,
     last_hop_failed,
+    ring_request_ending,
 )
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote, ProofOfWorkSearch
+from lanternfish.rendezvous.ring_place import RingPlace
 from lanternfish.rendezvous.topic import (
     Topic,
 )
@@ -63,6 +64,7 @@ class Placement:
         self.hot = False
         self.contested = False
         self.refused = False
+        self.place: RingPlace | None = None  # What the relay's last receipt said of its place on the ring.
         self.is_held = False  # Whether the slot is stored, and no flood can have evicted it long ago.
         self._is_exposed, self._slot_expires_at = False, now
         self.is_doubted = False  # Whether the relay has lost another slot since this one's receipt.
@@ -159,7 +161,9 @@ class Placement:
         announcement = Announcement(
             self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
         )
-        request = bytes([ServiceRequest.ANNOUNCE]) + announcement.encode() + DEFER_UNTIL_CONFIRMED
+        request = (
+            bytes([ServiceRequest.ANNOUNCE]) + announcement.encode() + ring_request_ending(self.topic.day)
+        )
         self._circuit = announcer.circuits.build(
             path,
             request,
@@ -187,6 +191,7 @@ class Placement:
             self._fail(True, now)
             return
         self._check_for_loss(receipt, now)
+        self.place = receipt.place
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         self.is_held, self._slot_expires_at = self.stored, self._expires_at
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
@@ -204,6 +209,8 @@ class Placement:
             self._announcer.sampler.follow(self, now)
         pause = min(self._interval, self._announcer.exposed_interval_s if self._is_exposed else math.inf)
         pause *= self._announcer.host.random.uniform(0.75, 1.25)
+        if self._published.awaits_changeover_at(self):
+            pause = min(pause, self._announcer.directory_client.periods.retry)
         self.alarm_until = now + FLOOD_ALARM_DURATION_S * receipt.alarm
         competes = self._published.competes(self.topic, now)
         if self.refused and not competes:
