@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from lanternfish.cli import work
-from lanternfish.daemon import remote
+from lanternfish.daemon import remote, standpoint
 from lanternfish.library.requests import CheckFixityNow, DownloadRequest, ShareRequest
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.runtime import ControlServer, Home, Refused
@@ -20,6 +20,8 @@ def daemon_that(tmp_path, monkeypatch):
 
     def make(answer):
         def call(path, method, params=None, timeout=REQUEST_TIMEOUT_S):
+            if method == "standpoint":
+                return standpoint.answer({})
             return "" if method == "network" else answer(timeout)
 
         monkeypatch.setattr(remote, "call_api_method", call)
@@ -110,6 +112,7 @@ def test_a_check_that_is_sent_again_after_a_restart_accepts_no_edit(tmp_path, mo
 
     sent = []
     monkeypatch.setattr(remote, "call_streaming_api_method", stream)
+    monkeypatch.setattr(remote, "call_api_method", lambda *_: standpoint.answer({}))
     monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
     list(remote.DaemonClient(Home(tmp_path)).run_one_shot(CheckFixityNow("/scans", accept=True)))
     assert sent == [None, None if ending == "turned away" else []]
@@ -130,6 +133,7 @@ def test_a_restart_during_one_check_withdraws_the_permission_over_edits_from_the
 
     sent, daemon = [], remote.DaemonClient(Home(tmp_path))
     monkeypatch.setattr(remote, "call_streaming_api_method", stream)
+    monkeypatch.setattr(remote, "call_api_method", lambda *_: standpoint.answer({}))
     monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
     for path in "/maps", "/diary", "/letters":
         list(daemon.run_one_shot(CheckFixityNow(path, accept=True)))
@@ -173,6 +177,7 @@ def test_a_waiting_command_tells_a_restarted_daemon_of_its_proxy(tmp_path, monke
 
     steps = []
     monkeypatch.setattr(remote, "call_streaming_api_method", stream)
+    monkeypatch.setattr(remote, "call_api_method", lambda *_: standpoint.answer({}))
     monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
     monkeypatch.setattr(remote.DaemonClient, "pass_on_proxy", lambda _: steps.append("proxy"))
     list(remote.DaemonClient(Home(tmp_path)).stream_transfer_events("a"))

@@ -46,3 +46,15 @@ def test_a_forked_child_does_not_keep_its_parents_lock(tmp_path):
         os.write(end, b"!"), os.waitpid(child, 0)
         for descriptor in started, start, ended, end:
             os.close(descriptor)
+
+
+@pytest.mark.skipif(not hasattr(os, "fork"), reason="it needs fork")
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning", "ignore::ResourceWarning")
+def test_a_forked_child_keeps_a_pipe_that_has_the_number_of_a_forgotten_lock(tmp_path):
+    system.lock_file(tmp_path / "lock")
+    heard, said = os.pipe()
+    os.write(said, b"!")
+    if not (child := os.fork()):
+        os._exit(os.read(heard, 1) != b"!")
+    os.close(heard), os.close(said)
+    assert os.waitpid(child, 0)[1] == 0

@@ -544,6 +544,10 @@ class Lanternfish:
             if isinstance(request, ShareRequest | PublishCatalogueRequest) and self._node.is_silent:
                 self._withdraw(request)
             raise
+        except Refused as refusal:
+            if isinstance(request, ShareRequest | PublishCatalogueRequest) and refusal.reason == "standpoint":
+                raise refusal_after_withdrawal(refusal, self._withdraw(request)) from None
+            raise
         finally:
             for notice in notices:
                 warnings.warn(notice, stacklevel=3)

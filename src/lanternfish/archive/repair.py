@@ -29,6 +29,7 @@ from lanternfish.store import (
     REPLACED_FILES_FOLDER,
     STAGING_FOLDER,
     DamagedPiecesError,
+    Disk,
     DownloadDestination,
     EntryKind,
     FileSelectionRules,
@@ -210,6 +211,7 @@ class CollectionRepair:
         `checked` is the collection that was checked, if `collection` is an overlapping share's link. The
         repair then uses its working folder and its lock, unless the link is on another disk inside it.
         """
+        self.disk: Disk = LOCAL_DISK  # Through which the new files and folders are made.
         self._collection = collection
         self._was_there = bool(LOCAL_DISK.stat(collection.path))
         self._last_saved = _uri_of(download_saved_at_path(collection.path))
@@ -232,7 +234,7 @@ class CollectionRepair:
     def salvage_intact_pieces(self) -> None:
         """Copies the intact pieces of the damaged files into the scratch folder."""
         self._refuse_if_replaced()
-        with contextlib.closing(DownloadDestination(self._uri, self.scratch)) as destination:
+        with contextlib.closing(self.open_scratch_destination()) as destination:
             LOCAL_DISK.close_to_others(self.scratch)
             store = destination.open_piece_store(self._collection.manifest, self.files)
             with contextlib.ExitStack() as stack:
@@ -241,7 +243,7 @@ class CollectionRepair:
 
     def open_scratch_destination(self) -> DownloadDestination:
         """Locks the scratch folder, and returns it as the destination for the download."""
-        return DownloadDestination(self._uri, self.scratch)
+        return DownloadDestination(self._uri, self.scratch, disk=self.disk)
 
     def swap_in_repaired_files(self, label: str, check_premise: Callable[[], object] = bool) -> Path:
         """Swaps the downloaded files into the collection.
@@ -288,7 +290,7 @@ class CollectionRepair:
             )
         for file in files:
             lost = [*takewhile(lambda folder: not LOCAL_DISK.stat(folder), real.path_of(file).parents)]
-            make_folders(LOCAL_DISK, real.path_of(file).parent, inside=self._staging.parent)
+            make_folders(self.disk, real.path_of(file).parent, inside=self._staging.parent)
             for folder in reversed(lost):
                 system.copy_ownership(folder.parent, folder)
         record, entries = record_folder_of(self._collection), {}

@@ -17,7 +17,7 @@ from typing import Any, TypeVar, cast
 
 from lanternfish.client.agenda import Agenda
 from lanternfish.client.download_order import DownloadOrder
-from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
+from lanternfish.client.events import Event, ShareAnnounced, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.ledgers import begin_reading_ledgers
 from lanternfish.client.limits import Limits
 from lanternfish.client.newer_editions import NewerEditionWatcher
@@ -328,7 +328,8 @@ class Client:
             tasks = [task for task in near if task.is_subject_of_event(event, link)]
             # A report about a seeded link is not dispatched unless a task claims it. The task that owns the
             # link has been woken, and reports the change itself. Any other may be another client's.
-            if not (self.seeds.notify_link_watchers(link) or self.node.clients[1:]) or tasks:
+            is_for_others = self.seeds.notify_link_watchers(link) or self.node.clients[1:]
+            if tasks or not (is_for_others or isinstance(event, ShareAnnounced)):
                 self.dispatch_event(event, tasks)
         else:
             self.dispatch_event(event, [])

@@ -34,6 +34,7 @@ from lanternfish.swarm.wait import silent_disk_reason
 # After a start, answers wait this long for slow disks. A download that is still unread then shows no total.
 LEDGER_READING_PATIENCE_S = 5.0
 DISK_RETRY_S = 30
+COMMIT_PATIENCE_S = 1.5  # A request that is stopped waits this long to report what it is committing.
 # The job queue on which restrictions are committed and read. Its jobs must touch no disk but the home's.
 RESTRICTIONS_QUEUE = "restrictions"
 

@@ -22,6 +22,7 @@ from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.daemon.followers import EventStream, OneShotStream
 from lanternfish.directory import Side
 from lanternfish.directory.client.path_selection import keys_of_spares
+from lanternfish.host import PathQueue
 from lanternfish.library import requests
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import Request, Seconds
@@ -286,10 +287,22 @@ class Api:
     async def _check_now(self, request: requests.CheckFixityNow) -> EventStream:
         await store_moves(self._client, request.moved)
         path, options = absolute_path(request.path), with_absolute_log_path(request.to_fixity_options)
+        listing = request.listing
+        if (
+            request.accept
+            and (listing or request.seen is None)
+            and not self._client.library.database.for_daemon
+        ):
+            from lanternfish.client.tasks.verify import digest_of_listing
+
+            now = await self._host.await_reading(
+                PathQueue("validating", path), partial(digest_of_listing, path)
+            )
+            if (listing := listing or now) == now:
+                options = replace(options, seen=None)
         stream = OneShotStream(self._client, self._start_check(path, options))
-        stream.resumption = replace(
-            request, seen=(), moved=()
-        )  # Files may be edited before another node runs.
+        # Files may be edited before another node runs.
+        stream.resumption = replace(request, seen=(), moved=(), listing=listing)
         return stream
 
     def _start_check(self, path: str, options: requests.FixityCheckOptions) -> OneShotTask:

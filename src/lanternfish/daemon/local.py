@@ -14,6 +14,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -22,9 +23,10 @@ import msgspec
 from lanternfish.client.catalogue_finder import origins_in
 from lanternfish.client.events import Event, WaitingEvent, event_from_json
 from lanternfish.client.limits import Limits
+from lanternfish.daemon import keeper, standpoint
 from lanternfish.daemon.remote import proxy_variables
 from lanternfish.daemon.runner import NodeRunner
-from lanternfish.daemon.session import CLOSED_MESSAGE, PROGRAM, Memory, Message, Terms
+from lanternfish.daemon.session import CLOSED_MESSAGE, PROGRAM, Memory, Message, Terms, requests_in
 from lanternfish.directory import Network
 from lanternfish.host import no_op_callback
 from lanternfish.library.database import Database
@@ -35,6 +37,7 @@ from lanternfish.runtime.control_socket import (
     NODE_IS_SILENT_CAUSE,
     NODE_SILENT_AFTER_S,
     Conversation,
+    call_api_method,
     node_socket_path,
 )
 from lanternfish.runtime.home import HOME_FORMAT_VERSION
@@ -44,10 +47,18 @@ log = logging.getLogger(__name__)
 
 RETRY_S = 0.02  # Between attempts to take the lock or to reach its holder.
 ENDING_PATIENCE_S = 2.0  # A caller that is ending waits this long for another process's node to answer.
+STANDING_ASIDE_PATIENCE_S = 2.0  # A command that is being suspended waits this long for its node to let go.
+# A guest that differs from its node leaves the next one to the others, which it might have to refuse.
+OUTSIDER_DELAY_S = 1.0
+FORBIDDEN_PATIENCE_S = 1.0  # A socket that a killed process has left is replaced sooner than this.
 NODE_IS_SILENT = WaitingEvent("node", NODE_IS_SILENT_CAUSE, None)
 _SUCCESSES = "sharing", "saved", "published", "mirrored"  # A new node reports these again.
 
 WaitHandler = Callable[[WaitingEvent], object]
+
+
+def _encoded(request: Request) -> Message:
+    return standpoint.with_umask(msgspec.to_builtins(request))
 
 
 class HomeNode:
@@ -70,6 +81,7 @@ class HomeNode:
         self._terms = Terms(
             command=command,
             pid=os.getpid(),
+            standpoint=standpoint.Standpoint.here(),
             began_at=monotonic(),
             limits=limits,
             network=network.to_toml() if isinstance(network, Network) else None,
@@ -88,6 +100,11 @@ class HomeNode:
         self._stopped_at = math.inf
         self._failure: BaseException | None = None
         self._crash: BaseException | None = None
+        self._reached_at = monotonic()  # When the node's socket last refused nothing to this account.
+        self._unlock: Callable[[], None] | None = None
+        self._may_run_node = threading.Lock()  # Held with the home's lock, or else during a suspension.
+        self._is_awake = threading.Event()
+        self._is_awake.set()
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
@@ -114,18 +131,32 @@ class HomeNode:
         if crash:
             raise crash
 
+    @contextlib.contextmanager
+    def standing_aside(self) -> Iterator[None]:
+        """Meanwhile this process holds up no other, and so may be suspended."""
+        self._is_awake.clear()
+        if runner := self.runner:
+            runner.driver.call_soon_threadsafe(partial(runner.stand_aside, self._let_go_until_awake))
+        has_let_go = self._may_run_node.acquire(timeout=STANDING_ASIDE_PATIENCE_S)
+        try:
+            yield
+        finally:
+            if has_let_go:
+                self._may_run_node.release()
+            self._is_awake.set()
+
     @property
     def is_silent(self) -> bool:
         return not self.runner and monotonic() > self._heard_at + NODE_SILENT_AFTER_S
 
     def send_request(self, request: Request) -> Any:
-        return self._ask({"op": "call", "request": msgspec.to_builtins(request)})
+        return self._ask({"op": "call", "request": _encoded(request)})
 
     def open(self, request: Request, on_wait: WaitHandler | None = None) -> str:
         """Starts a request that lasts until `finish`, and returns the name of its stream."""
         name = str(next(self._ids))
         try:
-            self._ask({"op": "open", "stream": name, "request": msgspec.to_builtins(request)}, on_wait)
+            self._ask({"op": "open", "stream": name, "request": _encoded(request)}, on_wait)
         except BaseException:
             self.finish(name)
             raise
@@ -140,7 +171,7 @@ class HomeNode:
         """Runs a request and yields its events. `waits` is for a daemon, which may be away."""
         name = str(next(self._ids))
         try:
-            yield from self._read(name, msgspec.to_builtins(request), no_op_callback, None)
+            yield from self._read(name, _encoded(request), no_op_callback, None)
         except BaseException:
             self.finish(name)
             raise
@@ -167,7 +198,7 @@ class HomeNode:
     def _read(
         self, name: str, request: Message | None, on_idle: Callable[[], object], on_wait: WaitHandler | None
     ) -> Iterator[Event]:
-        told: dict[object, int] = {}  # The node from which each success was last heard.
+        told: dict[object, int] = {}  # The node from which each success was first heard.
         while True:
             try:
                 lines = self._ask({"op": "read", "stream": name, "request": request}, on_wait)
@@ -186,9 +217,10 @@ class HomeNode:
                     return
                 if line["event"] in _SUCCESSES:
                     key = line["event"], line.get("link"), line.get("edition")
-                    earlier, told[key] = told.get(key, self._nodes), self._nodes
-                    if earlier != self._nodes:
+                    if told.setdefault(key, self._nodes) != self._nodes:
                         continue
+                elif line["event"] == "repairing":
+                    told.clear()
                 yield event_from_json(line)
 
     def _post(self, message: Message) -> "tuple[int, SimpleQueue[Message]]":
@@ -224,6 +256,8 @@ class HomeNode:
                 raise Refused(CLOSED_MESSAGE, "stopped")
             if not self.is_silent:
                 silent_turns = 0
+            elif self._has_node_died():
+                self._hang_up()
             # The first turn is passed over, since this process may itself have been suspended.
             elif (silent_turns := silent_turns + 1) == 2:
                 on_wait(NODE_IS_SILENT)
@@ -236,6 +270,14 @@ class HomeNode:
             raise Refused.from_json(reply)
         return reply["result"]
 
+    def _has_node_died(self) -> bool:
+        """A killed process keeps its connections for as long as one of its threads waits for a disk."""
+        with contextlib.suppress(OSError, Refused):
+            if self._send and (unlock := self._home.lock_for_node()):
+                unlock()
+                return True
+        return False
+
     # The rest runs on the session's own thread.
 
     def _run(self) -> None:
@@ -245,9 +287,9 @@ class HomeNode:
             while not self._failure and self._stopped_at == math.inf:
                 if self._nodes and not self._home.path.is_dir():
                     raise Refused(f"The home {self._home.path} has gone. Run this again once it is back.")
-                # A daemon that is starting has the first claim.
-                if not self._home.is_role_locked("daemon") and (unlock := self._home.lock_for_node()):
-                    self._run_node(unlock)
+                self._is_awake.wait()
+                if self._take_lock():
+                    self._run_node()
                 else:
                     self._attend()
         except BaseException as error:
@@ -257,15 +299,37 @@ class HomeNode:
             for _, replies in [*self._unanswered.values()]:
                 replies.put({})
 
-    def _run_node(self, unlock: Callable[[], None]) -> None:
+    def _take_lock(self) -> bool:
+        """A daemon or a keeper that is starting has the first claim."""
+        self._may_run_node.acquire()
+        try:
+            if not any(map(self._home.is_role_locked, ("daemon", keeper.ROLE))):
+                self._unlock = self._home.lock_for_node()
+        finally:
+            if not self._unlock:
+                self._may_run_node.release()
+        return bool(self._unlock)
+
+    def _let_go(self) -> None:
+        if unlock := self._unlock:
+            self._unlock = None
+            unlock()
+            self._may_run_node.release()
+
+    def _let_go_until_awake(self) -> bool:
+        self._let_go()
+        self._is_awake.wait()
+        return self._take_lock()
+
+    def _run_node(self) -> None:
         with contextlib.ExitStack() as running:
-            running.callback(unlock)
+            running.callback(self._let_go)
             udp = running.enter_context(contextlib.closing(UdpSockets(None, None)))
             driver = EventLoopDriver(udp, self._home.open_saved_state("user"))
             running.callback(driver.close)
             self.runner = runner = running.enter_context(contextlib.closing(NodeRunner(self._home, driver)))
             running.callback(setattr, self, "runner", None)
-            send = runner.attach(self._terms_with_memory(), self._hear)
+            send = runner.attach(self._terms_with_memory(), self._hear, is_guest=False)
             runner.try_to_listen()
             with self._linked(send, lambda: driver.call_soon_threadsafe(runner.stop)):
                 try:
@@ -276,12 +340,38 @@ class HomeNode:
     def _attend(self) -> None:
         if self._terms.command != PROGRAM:
             gc.enable()
-        with contextlib.suppress(OSError), Conversation.begin(node_socket_path(self._home)) as conversation:
-            conversation.send(msgspec.to_builtins(self._terms_with_memory()))
-            with self._linked(conversation.send, conversation.abort):
+        try:
+            node = standpoint.ask(partial(call_api_method, node_socket_path(self._home), timeout=1))
+        except PermissionError:
+            if monotonic() > self._reached_at + FORBIDDEN_PATIENCE_S:
+                message = "Another account, such as root, runs this home's node. Stop that command first."
+                raise Refused(message, standpoint.REASON) from None
+            time.sleep(RETRY_S)
+            return
+        except OSError:
+            pass
+        else:
+            with contextlib.suppress(OSError):
+                self._converse(sees_same_files=node.files == self._terms.standpoint.files)
+            if node != self._terms.standpoint and not self._failure:
+                time.sleep(OUTSIDER_DELAY_S)
+        self._reached_at = monotonic()
+        time.sleep(RETRY_S)
+
+    def _converse(self, *, sees_same_files: bool) -> None:
+        def sights(requests: list[Message]) -> Message:
+            paths = () if sees_same_files else standpoint.paths_used_by(requests, self._home)
+            return {"sights": standpoint.look_at(paths)} if paths else {}
+
+        def send(message: Message) -> None:
+            conversation.send(message | sights([message["request"]]) if message.get("request") else message)
+
+        terms = self._terms_with_memory()
+        with Conversation.begin(node_socket_path(self._home)) as conversation:
+            conversation.send(msgspec.to_builtins(terms) | sights(requests_in(terms.memory)))
+            with self._linked(conversation.send if sees_same_files else send, conversation.abort):
                 for message in conversation.messages():
                     self._hear(message)
-        time.sleep(RETRY_S)
 
     def _terms_with_memory(self) -> Terms:
         return msgspec.structs.replace(self._terms, memory=msgspec.to_builtins(dict(self._memory)))

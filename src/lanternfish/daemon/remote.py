@@ -11,9 +11,10 @@ from concurrent.futures import Future, wait
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from lanternfish.daemon import standpoint
 from lanternfish.host.streams import NO_PROXY_VARIABLES, PROXY_VARIABLES
 from lanternfish.runtime import Home, Refused, call_api_method
-from lanternfish.runtime.control_socket import call_streaming_api_method, daemon_socket_path
+from lanternfish.runtime.control_socket import STATUS_TIMEOUT_S, call_streaming_api_method, daemon_socket_path
 from lanternfish.runtime.errors import Interrupted
 
 if TYPE_CHECKING:
@@ -117,6 +118,7 @@ class DaemonClient:
         # Give up on a daemon that does not answer now, while nothing has been sent.
         with self._refusing_if_silent():
             call_api_method(self._path, "network")
+            self._require_same_standpoint({"method": method} | params)
         unknown = "so the request may take effect all the same. See `lanternfish list`."
         try:
             return self._wait_for_answer(method, params, lambda: None)
@@ -124,6 +126,18 @@ class DaemonClient:
             raise Interrupted(f"Stopped waiting, while the daemon carries on, {unknown}") from None
         except (*NO_DAEMON_ERRORS, TimeoutError):
             raise Refused(f"The daemon stopped before it answered, {unknown}") from None
+
+    def _require_same_standpoint(self, request: dict[str, Any]) -> None:
+        may_send = standpoint.may_send(request)
+        if not (may_send or standpoint.paths_named_by([request])):
+            return
+        own, its = standpoint.Standpoint.here(), standpoint.ask(partial(call_api_method, self._path))
+        if may_send:
+            own.require_route_of(its)
+        if own.files != its.files:
+            paths = standpoint.paths_used_by([request], self._home)
+            sights = self.call(standpoint.REASON, paths=[*paths])["sights"]
+            standpoint.require_same_files(own, its, paths, standpoint.look_at(paths), sights)
 
     def send_request(self, request: "Request") -> Any:
         method, params = _encoded(request)
@@ -145,6 +159,8 @@ class DaemonClient:
 
         latest: dict[type, Event] = {}
         has_been_away = False
+        if method == "inspect":
+            params = params | {"stream": os.urandom(8).hex()}
         # A daemon may be away for days, so a check that is resumed must not accept any edit.
         # Nor may the checks of the same command's further paths.
         resumed = params | {"seen": []} if method == "inspect" else params
@@ -156,6 +172,8 @@ class DaemonClient:
             told = dict(latest)
             cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
+                if method != "follow":
+                    self._require_same_standpoint({"method": method} | params)
                 with contextlib.closing(call_streaming_api_method(self._path, method, params)) as lines:
                     for line in lines:
                         if "over" in line:
@@ -167,6 +185,10 @@ class DaemonClient:
                         latest[type(event)] = event
                         if told.pop(type(event), None) != event:
                             yield event
+            except KeyboardInterrupt:
+                late = map(event_from_json, self._finish(params["stream"]) if "stream" in params else ())
+                yield from [event for event in late if latest.get(type(event)) != event]
+                raise
             except (*NO_DAEMON_ERRORS, TimeoutError):
                 if not waits:
                     raise DaemonSilentError from None
@@ -180,6 +202,12 @@ class DaemonClient:
                 yield notice
             time.sleep(RECONNECT_DELAY_S)
 
+    def _finish(self, stream: str) -> list[dict[str, Any]]:
+        """The daemon would miss the connection only at its next heartbeat, and might commit meanwhile."""
+        with contextlib.suppress(OSError, Refused):
+            return list(call_api_method(self._path, "finish", {"stream": stream}, STATUS_TIMEOUT_S))
+        return []
+
 
 def proxy_variables() -> dict[str, str]:
     names = PROXY_VARIABLES + NO_PROXY_VARIABLES if any(map(os.environ.get, PROXY_VARIABLES)) else ()
@@ -189,5 +217,5 @@ def proxy_variables() -> dict[str, str]:
 def _encoded(request: "Request") -> tuple[str, dict[str, Any]]:
     import msgspec  # Imported here, so that commands that send no requests, such as `relay`, start faster.
 
-    params: dict[str, Any] = msgspec.to_builtins(request)
+    params: dict[str, Any] = standpoint.with_umask(msgspec.to_builtins(request))
     return params.pop("method"), params

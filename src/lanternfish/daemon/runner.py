@@ -10,23 +10,29 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from lanternfish import __version__
 from lanternfish.client.client import Client
 from lanternfish.client.events import WaitingEvent
 from lanternfish.client.shared_node import Points, SharedNode
+from lanternfish.daemon import standpoint
+from lanternfish.daemon.disk_sharing import DiskSharing
 from lanternfish.daemon.session import Envelope, Message, Session, Terms
 from lanternfish.directory import Network
-from lanternfish.host import Event, no_op_callback
+from lanternfish.host import Event, Timer, no_op_callback
 from lanternfish.library.library import Library
 from lanternfish.runtime import ControlServer, EventLoopDriver, Home, Refused
 from lanternfish.runtime.control_socket import NODE_SOCKET_NAME, Conversation, refusal_of
 from lanternfish.runtime.driver import SHUTDOWN_DELAY_S
 from lanternfish.runtime.network_file import is_network_of_home, reaches_by_ipv4, remember_network
+from lanternfish.runtime.saved_state import UnchangingState
 from lanternfish.system.sockets import ControlChannel
 
 if TYPE_CHECKING:
     from lanternfish.runtime.traffic_meter import TrafficMeter
 
 log = logging.getLogger(__name__)
+
+KEEPER_LINGER_S = 0.2  # A session that was handed over with the others may have yet to arrive.
 
 
 def _log_failed_service(error: Exception) -> None:
@@ -43,6 +49,9 @@ class NodeRunner:
         driver.host.on_failed_service = _log_failed_service
         self.node = SharedNode(driver.host, keep_circuits_ready_s)
         self.node.on_limits = self._follow_limits
+        self.standpoint = standpoint.Standpoint.here()
+        self.disk_sharing: DiskSharing | None = None  # Set if this process is a command's or a program's.
+        self._unused_timer: Timer | None = None  # Set if it is a keeper.
         self.meter: TrafficMeter | None = None
         self.sessions: dict[Session, None] = {}
         self._clients: list[Client] = []
@@ -60,6 +69,11 @@ class NodeRunner:
     def remove(self, client: Client) -> None:
         self._clients.remove(client)
         self.node.leave(client)
+        if self._unused_timer:
+            self._unused_timer.set(self.driver.now() + KEEPER_LINGER_S)
+
+    def end_with_last_session(self, first_by: float) -> None:
+        self._unused_timer = self.driver.host.timer(lambda now: self.sessions or self.stop(now), first_by)
 
     def listen(self) -> None:
         """Lets the home's other commands reach this node."""
@@ -108,6 +122,24 @@ class NodeRunner:
         self.driver.stop(now + SHUTDOWN_DELAY_S * bool(self.node.user))
         return points
 
+    def stand_aside(self, away: Callable[[], bool], now: float) -> None:
+        """Leaves the home to other commands while this process is suspended.
+
+        Without guests, the node only stands still during `away`, which says whether it still has the lock.
+        Its work then goes on where it was, unless another node has changed the home's guards meanwhile.
+        """
+        read_state = UnchangingState(self.home.path / "user.db").load
+        if self._is_stopping or self._conversations or not self._server:
+            self.stop(now)
+            return
+        self._server.close()
+        self._server, is_saved, before = None, self.driver.save_now(), read_state()
+        if away() and is_saved and read_state() == before:
+            self.try_to_listen()
+        else:
+            self.driver.become_onlooker()
+            self.stop(self.driver.now())
+
     def close(self) -> None:
         """Saves the traffic count and the downloads' progress. Call this after the event loop has ended."""
         if self._server:
@@ -124,7 +156,9 @@ class NodeRunner:
                 client.library.save_resume_data()
             client.library.roles.release_all()
 
-    def attach(self, terms: Terms, send: Callable[[Message], object]) -> Callable[[Message | None], None]:
+    def attach(
+        self, terms: Terms, send: Callable[[Message], object], *, is_guest: bool
+    ) -> Callable[[Message | None], None]:
         """Begins a session, and returns the function that takes its messages, or None at its end.
 
         This blocks, so the event loop must not call it.
@@ -133,7 +167,7 @@ class NodeRunner:
         def begin(now: float) -> None:
             try:
                 if not self._is_stopping:
-                    begun.append(Session(self, library, terms, send))
+                    begun.append(Session(self, library, terms, send, is_guest=is_guest))
             except Exception as error:
                 send(refusal_of(error))
 
@@ -144,6 +178,8 @@ class NodeRunner:
                 except Exception as error:
                     send(refusal_of(error))
 
+        if not is_guest:
+            self.disk_sharing = DiskSharing(self)
         library, begun = Library(self.home, can_ask=terms.can_ask), list[Session]()
         terms.restore(library)
         self.driver.call_soon_threadsafe(begin)
@@ -154,6 +190,8 @@ class NodeRunner:
     def _answer(self, method: str, params: dict[str, Any]) -> Any:
         if method == "attach":
             return self._converse
+        if method == standpoint.REASON:
+            return standpoint.answer({})
         if method == "status":
             return self.driver.call_and_wait(self._status)
         if method != "stop" or any(client.library.database.for_daemon for client in self._clients):
@@ -186,7 +224,11 @@ class NodeRunner:
                 conversation.send(message)
 
         try:
-            take = self.attach(msgspec.convert(next(messages := conversation.messages(), None), Terms), send)
+            if (terms := next(messages := conversation.messages(), {})).get("standpoint", {}).get(
+                "release"
+            ) != __version__:
+                raise Refused(standpoint.OTHER_RELEASE_MESSAGE, standpoint.REASON)
+            take = self.attach(msgspec.convert(terms, Terms), send, is_guest=True)
             try:
                 for message in messages:
                     take(message)

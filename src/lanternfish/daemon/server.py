@@ -8,8 +8,11 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 
 from lanternfish.client.client import Client
-from lanternfish.daemon import bookmark
+from lanternfish.client.events import FixityCheckLogged, event_to_json
+from lanternfish.client.task import COMMIT_PATIENCE_S
+from lanternfish.daemon import bookmark, standpoint
 from lanternfish.daemon.daemon_api import DaemonApi
+from lanternfish.daemon.followers import EventStream, OneShotStream
 from lanternfish.library.requests import Request
 from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS
 from lanternfish.runtime import EventLoopDriver, Home, Refused
@@ -64,6 +67,7 @@ class ApiServer:
         self._starting_page = threading.Lock()
         self._writing_bookmark = threading.Lock()
         self._stopping = False
+        self._named: dict[str, EventStream] = {}  # The open streams whose callers have named them.
         api.register_handler(network_file, GetNetworkFile)
         api.register_handler(use_proxy, UseProxy)
         api.register_handler(
@@ -76,6 +80,10 @@ class ApiServer:
 
     def handle_call(self, method: str, params: dict[str, Any]) -> Any:
         """Returns an API method's result, or a generator of its events. Raises Refused on failure."""
+        if method == standpoint.REASON:
+            return standpoint.answer(params)
+        if method == "finish":
+            return self.bridge.run(self._finish(str(params.get("stream"))))
         if self.api.is_stream(method):
             return self._stream(method, params)
         return self.bridge.run(self.api.handle_request(method, params))
@@ -118,13 +126,25 @@ class ApiServer:
             url = None if self._stopping else self._started_page().url_for_bookmark
             return {"url": bookmark.write_bookmark(self._home, url).as_uri()}
 
+    async def _finish(self, name: str) -> list[dict[str, Any]]:
+        """Stops a check before it answers, and returns any entry that the caller may not have heard of."""
+        if not isinstance(stream := self._named.get(name), OneShotStream):
+            return []
+        task = stream.task
+        await task.client.news.wait_until(lambda: not task.is_committing, COMMIT_PATIENCE_S)
+        task.client.release_one_shot(task, task.host.now)
+        return [event_to_json(one) for one in task.latest_events() if isinstance(one, FixityCheckLogged)]
+
     def _stream(self, method: str, params: dict[str, Any]) -> Iterator[dict[str, Any] | None]:
         """Yields events, with None as a heartbeat."""
         if method != "follow":
             # Send a heartbeat before starting the work. If the control socket has no room for another stream,
             # it closes this one here, and nothing has been started.
             yield None
+        name = (params := dict(params)).pop("stream", None)
         stream = self.bridge.run(self.api.open_stream(method, params))
+        if name:
+            self._named[str(name)] = stream
         try:
             pause_s = 0.0
             while True:
@@ -135,4 +155,6 @@ class ApiServer:
                 yield None
                 pause_s = MIN_BATCH_INTERVAL_S
         finally:
+            if self._named.get(str(name)) is stream:
+                del self._named[str(name)]
             self.bridge.post(stream.close)

@@ -16,14 +16,17 @@ import msgspec
 from lanternfish.client.catalogue_finder import origins_in
 from lanternfish.client.client import Client
 from lanternfish.client.limits import Limits
-from lanternfish.daemon import commands
+from lanternfish.client.task import COMMIT_PATIENCE_S
+from lanternfish.daemon import commands, standpoint
 from lanternfish.daemon.api import Api
 from lanternfish.daemon.followers import HEARTBEAT_INTERVAL_S, EventStream, Line, OneShotStream
+from lanternfish.daemon.standpoint import Sights, Standpoint
 from lanternfish.directory import Network
-from lanternfish.host import Task
+from lanternfish.host import PathQueue, Task
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.library import Library
 from lanternfish.library.records import ResumeData, Transfer
+from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, takes_something_back
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import refusal_of
 from lanternfish.runtime.errors import Refused
@@ -40,7 +43,6 @@ CLOSED_MESSAGE = "This Lanternfish has been closed."
 PROGRAM = "python"  # The `command` of a program's session.
 # These count their traffic only if there is a monthly limit, because counting costs a disk write at start-up.
 COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping", PROGRAM)
-COMMIT_PATIENCE_S = 1.5  # A session that is stopped waits this long to report what it is committing.
 MEMORY_DELAY_S = 0.05  # The changes of a session's transfers are gathered for this long.
 
 
@@ -51,6 +53,7 @@ class Envelope(msgspec.Struct):
     id: int = -1
     stream: str = ""
     request: Message | None = None
+    sights: Sights = {}  # What the caller finds at the request's paths, if the node may find something else.
 
 
 class Terms(msgspec.Struct, kw_only=True):
@@ -58,6 +61,8 @@ class Terms(msgspec.Struct, kw_only=True):
 
     command: str
     pid: int
+    standpoint: Standpoint
+    sights: Sights = {}  # As in an envelope, for the requests in `memory`.
     began_at: float
     limits: Limits
     network: str | None  # The text of the network file, or else `why_offline`.
@@ -78,15 +83,32 @@ class Terms(msgspec.Struct, kw_only=True):
             with library.database.transaction(transfers_only=True) as draft:
                 draft.transfers.update(msgspec.convert(transfers, dict[str, Transfer]))
                 draft.resume_data.update(msgspec.convert(self.memory["progress"], dict[str, ResumeData]))
+                # The last node may have signed an edition, and ended before it could say so.
+                id, round = (draft.published_edition and draft.published_edition.signed_for) or ("", 0)
+                if id in draft.transfers and draft.transfers[id].round == round:
+                    draft.transfers[id] = draft.transfers[id].as_answered()
+
+
+def requests_in(memory: Memory) -> list[Message]:
+    return [
+        *(one["request"] for one in memory.get("transfers", {}).values()),
+        *memory.get("streams", {}).values(),
+    ]
 
 
 class Session:
     """Answers one caller's messages on the event loop."""
 
     def __init__(
-        self, runner: "NodeRunner", library: Library, terms: Terms, send: Callable[[Message], object]
+        self,
+        runner: "NodeRunner",
+        library: Library,
+        terms: Terms,
+        send: Callable[[Message], object],
+        *,
+        is_guest: bool,
     ) -> None:
-        self.terms = terms
+        self.terms, self.is_guest = terms, is_guest
         self._runner, self._send, self._host = runner, send, runner.driver.host
         self.client = client = Client(
             self._host, None, library, terms.limits, runner.driver.now(), runner.node
@@ -123,7 +145,7 @@ class Session:
         elif message.op == "cancel":
             self._abandon(message.id)
         else:
-            answer = self._answer(message.op, message.stream, message.request)
+            answer = self._answer(message.op, message.stream, message.request, message.sights)
             self._answering[message.id] = self._host.spawn(answer, partial(self._reply, message.id))
             if message.request:
                 self._starting[message.id] = message.stream
@@ -186,6 +208,7 @@ class Session:
         if self.terms.network is None:
             raise Refused(self.terms.why_offline)
         self._require_running()
+        self.terms.standpoint.require_route_of(self._runner.standpoint)
         if self._is_restored and not self._calls:  # A command that is starting waits for room for this.
             self._runner.listen()
         network = self._runner.go_online(Network.parse(self.terms.network))
@@ -197,7 +220,9 @@ class Session:
 
     async def _restore_and_keep_told(self) -> None:
         client, memory = self.client, self.terms.memory
-        if client.transfers or self._calls:  # A program's first call then finds the list of relays there.
+        await self._admit(requests_in(memory), self.terms.sights)
+        # A program's first call then finds the list of relays already there.
+        if client.transfers or (self._calls and self.terms.standpoint.route == self._runner.standpoint.route):
             client.go_online()
         if self._calls:
             self._calls.restore(memory.get("seeding", ()))
@@ -217,8 +242,28 @@ class Session:
             if await client.news.wait_until(lambda: client.choices is not told, HEARTBEAT_INTERVAL_S):  # noqa: B023
                 await self._host.sleep(MEMORY_DELAY_S)
 
-    async def _answer(self, op: str, name: str, request: Message | None) -> Any:
+    async def _admit(self, requests: list[Message], sights: Sights, *, is_urgent: bool = False) -> None:
+        """Returns once this process can do for some requests just what their caller's would do."""
+        runner, caller = self._runner, self.terms.standpoint
+        if any(map(standpoint.may_send, requests)):
+            caller.require_route_of(runner.standpoint)
+        paths = standpoint.paths_named_by(requests)
+        if caller.files != runner.standpoint.files and (paths or sights):
+            paths = dict.fromkeys(sights, False) | paths
+            queue = PathQueue("validating", next(reversed(paths)))
+            own = await self._host.await_blocking_job(queue, partial(standpoint.look_at, paths))
+            standpoint.require_same_files(caller, runner.standpoint, paths, sights, own)
+        if runner.disk_sharing and not is_urgent:
+            await runner.disk_sharing.admit(paths, is_guest=self.is_guest)
+
+    async def _answer(self, op: str, name: str, request: Message | None, sights: Sights) -> Any:
         await self.client.news.wait_until(lambda: self._is_restored)
+        if request and name not in self._streams:
+            offer = getattr(self._api.decode(request), "request", None)
+            restricts = isinstance(offer, ShareRequest | PublishCatalogueRequest) and takes_something_back(
+                offer
+            )
+            await self._admit([request], sights, is_urgent=restricts)
         if op == "call":
             assert request
             self._require_running()

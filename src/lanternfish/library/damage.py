@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
+from typing import Self
 
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content
@@ -119,11 +120,16 @@ class KnownDamage:
     A seed cannot follow them, because it learns of corruption only when a reader asks for the piece.
     """
 
-    def __init__(self, scanned: SharedPath) -> None:
-        recorded = scanned.file_hashes() if scanned.in_doubt else {}
-        self._root = scanned.path
-        self._recorded = by_place(scanned.path, {name: recorded[name] for name in sorted(scanned.in_doubt)})
+    def __init__(self, root: Path, files: HashesByPath) -> None:
+        self.files = files  # The sound records of those that were in doubt at first.
+        self._root = root
+        self._recorded = by_place(root, files)
         self._as_read: dict[Path, object] = {}
+
+    @classmethod
+    def found_in(cls, scanned: SharedPath) -> Self:
+        recorded = scanned.file_hashes() if scanned.in_doubt else {}
+        return cls(scanned.path, {name: recorded[name] for name in sorted(scanned.in_doubt)})
 
     @property
     def notice(self) -> str | None:

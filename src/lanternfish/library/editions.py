@@ -318,6 +318,7 @@ def commit_published_edition(
             draft.published_edition.number + 1 if draft.published_edition else 1,
             _retired_after(edition.succession),
             taken_down=(),
+            signed_for=None if any(one.damage.files for one in readings.values()) else (id, transfer.round),
         )
         draft.remember_unsigned_publication(None)
         draft.transfers[id] = replace(draft.transfers[id], predecessors=None)

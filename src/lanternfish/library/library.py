@@ -75,7 +75,7 @@ from lanternfish.library.withdrawals import (
     with_files_given_out,
 )
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime.disks import missing_disk_message
+from lanternfish.runtime.disks import CallersDisk, missing_disk_message
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
@@ -466,7 +466,8 @@ class Library:
             try:
                 if cause := missing_disk_message(self.home, Path(request.to)):
                     raise Refused(format_as_sentence(cause))
-                DownloadDestination(ShareUri.parse(request.link), Path(request.to)).close()
+                uri, disk = ShareUri.parse(request.link), CallersDisk(request.umask)
+                DownloadDestination(uri, Path(request.to), disk=disk).close()
             except OSError as error:
                 if error.errno not in FULL_DISK_ERRORS:  # The download waits for room.
                     raise Refused(

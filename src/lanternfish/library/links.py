@@ -142,7 +142,7 @@ def recall_unchanged_paths(
                 frozenset(),
                 latest.download,
                 last.remarks,
-                KnownDamage(files),
+                KnownDamage.found_in(files),
                 last.files,
                 last.remarks,
                 latest,
@@ -234,7 +234,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     saved = str(download.manifest.uri) if download else None
     answered = {*vouched, *transfer.accepted.get(root, ())}
     entry = prepare_link_entry(library.database, path, shared_path, rules, download, answered)
-    notice, damage = " ".join(remarks + warning + entry.remarks) or None, KnownDamage(shared_path)
+    notice, damage = " ".join(remarks + warning + entry.remarks) or None, KnownDamage.found_in(shared_path)
     # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
     files = (file.path for one in earlier.values() for file in one.manifest.files)
     if entry.is_open or (shared_path.left_out.hidden and any(shared_path.left_out.hidden_above(files))):
@@ -360,9 +360,8 @@ def _complete_request(
                 f" not given out: {some_names(late)}. Share or publish it again"
             )
     draft.release_withdrawn(released if readings else ())
-    draft.transfers[id] = replace(
-        latest, answered=latest.round, approvals={}, unchanged={}, accepted={}, released=b"", supersedes=0
-    )
+    in_doubt = {one.root: one.damage.files for one in readings if one.damage.files}
+    draft.transfers[id] = replace(latest.as_answered(), in_doubt=in_doubt if readings else latest.in_doubt)
 
 
 def _follow_up_request(library: Library, transfer: Transfer, *readings: ScannedPath) -> None:

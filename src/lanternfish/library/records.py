@@ -4,7 +4,7 @@ import hashlib
 import os
 from functools import lru_cache
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from lanternfish.library.requests import (
     seeder_visibility_of,
 )
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize
+from lanternfish.store.hashes import HashesByPath
 
 SINGLE_ROW_KEY = "latest"  # The key under which single-row tables, such as the settings, store their row.
 
@@ -87,6 +88,8 @@ class Transfer(StoredRecord, frozen=True):
     unchanged: dict[str, str] = {}
     # For each real path, the edited or missing files that the pending request's answer or `add` has named.
     accepted: dict[str, tuple[str, ...]] = {}
+    # For each real path, the files of its latest link that were in doubt, and that still await a repair.
+    in_doubt: dict[str, HashesByPath] = {}
     unanswered: str | None = None  # The question that keeps the pending request from being carried out.
     late_question: dict[str, str] | None = None  # The `text` and `code` of any question in `refusal`.
     released: bytes = b""  # The ids of the withdrawn content that the pending request may give out again.
@@ -104,6 +107,11 @@ class Transfer(StoredRecord, frozen=True):
     @property
     def has_pending_request(self) -> bool:
         return self.answered < self.round
+
+    def as_answered(self) -> Self:
+        return replace(
+            self, answered=self.round, approvals={}, unchanged={}, accepted={}, released=b"", supersedes=0
+        )
 
     @property
     def rounds(self) -> tuple[int, ...]:
@@ -348,6 +356,7 @@ class PublishedEdition(StoredRecord, frozen=True):
     taken_down: tuple[str, ...] | None = None
     reduced: str | None = None  # The document of the edition that has been signed without them.
     takedown: Literal["unsigned", "signed", "announced"] | None = None  # How far that edition has got.
+    signed_for: tuple[str, int] | None = None  # The id and round of the request that it has met in full.
 
     def listed(self) -> list[PublishedCollection]:
         gone = {*(self.taken_down or ())}

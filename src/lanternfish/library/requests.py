@@ -18,6 +18,8 @@ FileIndexes = Annotated[list[NonNegativeCount], msgspec.Meta(min_length=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_PARSED_DURATION_S)]
 # A rate limit in bytes per second. A value below the minimum is probably a mistake in the unit.
 BytesPerSecond = Annotated[float, msgspec.Meta(ge=MIN_RATE_LIMIT_BYTES_PER_S, le=MAX_PARSED_SIZE_BYTES)]
+# The permissions that new files do not get. None stands for those of the process that makes the files.
+Umask = Annotated[int, msgspec.Meta(ge=0, le=0o777)] | None
 BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_PARSED_SIZE_BYTES)]
 SeederVisibility = Literal["public", "hidden"]
 Moves = tuple[tuple[str, str], ...]  # Where each folder or file was, and where it is now.
@@ -74,6 +76,7 @@ class FixityCheckOptions(Request, tag="options", frozen=True, kw_only=True):
     seen: tuple[str, ...] | None = None
     patience: Seconds = 600
     log: str | None = None  # The path of the fixity log, if it is not the default one in the home.
+    umask: Umask = None
 
     def __post_init__(self) -> None:
         if (self.only or self.confirm) and (self.accept or not self.repair):
@@ -107,6 +110,7 @@ class DownloadRequest(Request, tag="get", frozen=True):
     # Says that nobody is waiting. The latest request for a download decides this for all of them.
     background: bool = False
     public: bool = False  # Seeds without hiding this machine's address.
+    umask: Umask = None
 
 
 class WaitingRequest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -206,6 +210,7 @@ class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
     public: bool = False
     disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_PARSED_SIZE_BYTES)] | None = None
     keep: tuple[str, ...] = ()  # The names of the collections that it takes first, and never gives up.
+    umask: Umask = None
 
 
 class PruneMirror(Request, tag="prune", frozen=True):
@@ -416,6 +421,7 @@ class CheckFixityNow(FixityCheckOptions, tag="inspect", frozen=True):
 
     path: str
     moved: Moves = ()
+    listing: str | None = None  # From an earlier node. While the files still give it, `seen` does not apply.
 
 
 OneShotRequest = ListFiles | LookUpCollection | FetchReplacementFiles | UpdateCatalogues

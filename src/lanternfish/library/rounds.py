@@ -110,7 +110,9 @@ def with_files_chosen(
         return replace(transfer, request=chosen, asked=chosen), transfer.round
     # Choosing is no new consent to bring back an edition, so it names the same successor as before.
     successor = None if get.replace else transfer.replaces_edition
-    request = DownloadRequest(get.link, get.to, files, circuits=get.circuits, background=get.background)
+    request = DownloadRequest(
+        get.link, get.to, files, circuits=get.circuits, background=get.background, umask=get.umask
+    )
     return queued(transfer, progress, Transfer(request, replaces_edition=successor))
 
 

@@ -8,6 +8,7 @@ import contextlib
 import errno
 import hashlib
 import os
+from itertools import takewhile
 from pathlib import Path
 
 from lanternfish.manifest import MAX_MANIFEST_BYTES
@@ -16,15 +17,38 @@ from lanternfish.runtime.home import Home
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, LocalDisk, downloads_saved_in_folder, mount_point
 from lanternfish.store.saved import download_records_in_folder
 from lanternfish.store.source import DISCONNECTED_DISK_ERRORS
+from lanternfish.system import surroundings
 
 
-class MountCheckingDisk(LocalDisk):
+class CallersDisk(LocalDisk):
+    """A local disk whose new files and folders follow the umask of whoever has asked for them."""
+
+    def __init__(self, umask: int | None) -> None:
+        self._umask = None if umask is None or umask == surroundings.umask() else umask
+
+    def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
+        if self._umask is not None:
+            surroundings.create_under_umask(path, self._umask, is_folder=False)
+        super().write(path, offset, content, length)
+
+    def make_folder(self, path: Path) -> None:
+        if self._umask is not None:
+            surroundings.create_under_umask(path, self._umask, is_folder=True)
+        super().make_folder(path)
+
+    def make_folder_and_parents(self, path: Path) -> None:
+        for folder in reversed([*takewhile(lambda one: not one.is_dir(), (path, *path.parents))]):
+            CallersDisk.make_folder(self, folder)
+
+
+class MountCheckingDisk(CallersDisk):
     """A local disk that refuses to create folders under the mount point of a disconnected disk.
 
     It is used by programs that start downloads without a user present.
     """
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, umask: int | None = None) -> None:
+        super().__init__(umask)
         self._home = home
 
     def make_folder(self, path: Path) -> None:

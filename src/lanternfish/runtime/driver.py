@@ -27,7 +27,7 @@ from lanternfish.runtime.pauses import (
     LOOP_STEP_WRITING_EVENTS,
     LoopPauseLog,
 )
-from lanternfish.runtime.saved_state import SavedState
+from lanternfish.runtime.saved_state import SavedState, UnchangingState
 from lanternfish.runtime.turns import Turns
 from lanternfish.runtime.udp import UdpSockets
 from lanternfish.runtime.workers import LoopCallback, WorkerThreads
@@ -154,8 +154,17 @@ class EventLoopDriver:
             with self.pauses:
                 self._loop(node)
         finally:
-            self._saved_state.queue_for_saving(self.host.unsaved)
-            self._saved_state.save()
+            self.save_now()
+
+    def save_now(self) -> bool:
+        """Blocks until every value is on the disk, and returns False if that has failed."""
+        self._saved_state.queue_for_saving(self.host.unsaved)
+        return self._saved_state.save()
+
+    def become_onlooker(self) -> None:
+        """From now on the node saves nothing and draws no guard, since the home may have another."""
+        self._saved_state = UnchangingState(self._saved_state.folder / "user.db")
+        self.host.write_through, self.host.is_onlooker = self._saved_state.save_at_once, True
 
     def close(self) -> None:
         self.host.cancel_unstarted_tasks()

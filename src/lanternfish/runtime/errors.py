@@ -9,7 +9,15 @@ HOME_DISK_FULL_CAUSE = "the disk that holds the home is full"
 
 # What a program may need to tell from other refusals. docs/api.md gives the meaning of each.
 Reason = Literal[
-    "full_disk", "withdrawn", "occupied", "question", "absent_file", "no_such_transfer", "timeout", "stopped"
+    "full_disk",
+    "withdrawn",
+    "occupied",
+    "question",
+    "absent_file",
+    "no_such_transfer",
+    "timeout",
+    "stopped",
+    "standpoint",
 ]
 
 

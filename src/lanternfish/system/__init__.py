@@ -2,6 +2,8 @@
 
 posix.py, windows.py    files and processes: the same functions twice, described in posix.py
 sockets.py, pipes.py    waiting for datagrams, and the control channel
+surroundings.py         the account, umask and namespaces of this process
+forks.py, lone_lock.py  keeping locks from outliving their holder
 scheduling.py           waking promptly on a busy machine
 names.py                names that Windows cannot hold
 desktop.py              opening links, and starting at login
@@ -65,6 +67,7 @@ command_to_restrict_to_owner = _this.command_to_restrict_to_owner
 quote_for_shell = _this.quote_for_shell
 SHELL_EXPANDS_WILDCARDS = sys.platform != "win32"
 STOP_SIGNALS = _this.STOP_SIGNALS
+SUSPEND_SIGNALS = _this.SUSPEND_SIGNALS
 DETACHED_PROCESS_OPTIONS = _this.DETACHED_PROCESS_OPTIONS
 show_error_dialog = _this.show_error_dialog
 configure_encoding_and_limits = _this.configure_encoding_and_limits

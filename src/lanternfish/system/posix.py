@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.system.forks import keep_from_children
+from lanternfish.system.lone_lock import hold_apart
 
 assert sys.platform != "win32"
 
@@ -61,6 +62,7 @@ LARGE_BUFFER_BYTES = 4 << 20  # Pieces are smaller than this, so their buffers a
 MIN_OPEN_FILE_LIMIT = 1024
 
 STOP_SIGNALS = signal.SIGINT, signal.SIGTERM
+SUSPEND_SIGNALS: tuple[int, ...] = (signal.SIGTSTP,)
 # The arguments to `subprocess.Popen` for a child process that must outlive its terminal.
 DETACHED_PROCESS_OPTIONS: dict[str, Any] = {"start_new_session": True}
 
@@ -320,7 +322,7 @@ def lock_folder(path: Path) -> Callable[[], None]:
     with contextlib.ExitStack() as held:
         _lock_exclusively(descriptor := held.enter_context(_opened(path.resolve(), os.O_RDONLY)), path)
         held.callback(keep_from_children(descriptor))
-        return held.pop_all().close
+        return hold_apart(descriptor) or held.pop_all().close
 
 
 def _lock_exclusively(descriptor: int, path: Path) -> None:

@@ -60,6 +60,7 @@ _ERRNOS = {
     1392: errno.EIO,  # The Windows error for a corrupt file.
 }
 
+SUSPEND_SIGNALS: tuple[int, ...] = ()
 STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGBREAK
 # The process creation flags CREATE_NO_WINDOW and CREATE_NEW_PROCESS_GROUP, for a child that must outlive its
 # terminal.

@@ -17,7 +17,7 @@ from lanternfish.library.records import ResumeData
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime.disks import remember_mount_point
+from lanternfish.runtime.disks import CallersDisk, remember_mount_point
 from lanternfish.store import LOCAL_DISK, DownloadDestination, mount_point
 from lanternfish.store.destination import DestinationInUseError
 from lanternfish.store.place import settle_places_in
@@ -101,6 +101,7 @@ class DestinationClaimer:
         destination = DownloadDestination(
             ShareUri.parse(request.link),
             folder,
+            disk=CallersDisk(request.umask),
             begin=not staged,
             replace=request.replace,
             replace_is_guess=request.update,

@@ -67,6 +67,7 @@ from lanternfish.library.moves import follow_places
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
+from lanternfish.runtime.disks import CallersDisk
 from lanternfish.store import (
     LOCAL_DISK,
     FileSelectionRules,
@@ -431,6 +432,7 @@ class FixityCheck:
             rules, checked = last_shared_manifest_and_rules(self._library, source.path)[1], self.holding
         as_checked = {one.version.place: one.found for one in self.to_repair}
         file_repair = CollectionRepair(source, files, self._cache, rules, as_checked, checked)
+        file_repair.disk = CallersDisk(self.options.umask)
         self._attempts.append(file_repair)
         file_repair.salvage_intact_pieces()
         return file_repair

@@ -34,7 +34,12 @@ from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import MirrorRole, seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
+from lanternfish.runtime.disks import (
+    CallersDisk,
+    MountCheckingDisk,
+    missing_disk_message,
+    remember_mount_point,
+)
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
@@ -98,7 +103,7 @@ class MirrorTask(TransferTask):
             # If the folder's disk is missing, the mirror waits for the disk instead.
             if not missing_disk_message(home, folder):
                 try:
-                    folder.mkdir(parents=True, exist_ok=True)
+                    CallersDisk(request.umask).make_folder_and_parents(folder)
                 except OSError as error:
                     if error.errno not in FULL_DISK_ERRORS:  # Its downloads wait for room, and make it.
                         raise
@@ -122,7 +127,7 @@ class MirrorTask(TransferTask):
                 subscriptions,
                 folder,
                 self.emit_event,
-                disk=MountCheckingDisk(home),
+                disk=MountCheckingDisk(home, request.umask),
                 real_folder=real_folder,
                 editions_queue=self._editions_queue,
                 public=request.public,
@@ -159,7 +164,7 @@ class MirrorTask(TransferTask):
         """
         transfer, request = self.transfer, self.request
         if self.resume_data.round < transfer.limit_set_in:
-            disk = MountCheckingDisk(self.client.library.home)
+            disk = MountCheckingDisk(self.client.library.home, request.umask)
             copies = MirrorFolder(disk, Path(request.to), self._uri, request.disk, keep=request.keep)
             try:
                 await self.host.await_blocking_job(job_queue_of(self.request.to), copies.notes.record_limit)

@@ -17,7 +17,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import SwarmSizeQuery
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import DownloadDestination
+from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination
 from lanternfish.store.destination import NoDestination
 from lanternfish.swarm.download import OnDemandFetcher, disk_job_queue_name
 from lanternfish.swarm.wait import WaitReason
@@ -57,10 +57,15 @@ class PatienceExhaustedError(Refused):
 
 
 async def fetch_copies(
-    uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
+    uri: ShareUri,
+    folder: Path,
+    files: Sequence[int],
+    patience: float,
+    one_shot: OneShotTask,
+    disk: Disk = LOCAL_DISK,
 ) -> None:
     await one_shot.use_download_guards()
-    claim, queue = partial(DownloadDestination, uri, folder), disk_job_queue_name(uri, folder)
+    claim, queue = partial(DownloadDestination, uri, folder, disk=disk), disk_job_queue_name(uri, folder)
     with await AwaitableDownload.open_destination_and_start(
         one_shot.client.user_node, uri, claim, queue, files=files, task=one_shot.id
     ) as fetching:

@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from lanternfish.client.disks import find_disk
 from lanternfish.client.events import (
     Event,
@@ -134,7 +136,6 @@ class SeedingTask(TransferTask):
         # What has changed comes before the omissions that every edition repeats.
         ordered = sorted(readings.values(), key=lambda one: one.remarks == one.lasting_remarks)
         self._warnings = _joined([warning, *(reading.remarks for reading in ordered)])
-        self._damage = {one.root: one.damage for one in readings.values() if one.damage.notice}
 
     async def _follow_repairs(self, root: str, damage: KnownDamage) -> None:
         queue = PathQueue("hashing", root, await find_disk(self.host, Path(root)))
@@ -143,6 +144,14 @@ class SeedingTask(TransferTask):
             await self.host.await_reading(queue, damage.forget_repaired_files)
             if damage.notice != notice:
                 self.news.notify()
+
+        def without_doubt(transfer: Transfer) -> Transfer:
+            return replace(
+                transfer, in_doubt={at: one for at, one in transfer.in_doubt.items() if at != root}
+            )
+
+        amend = partial(self.client.library.amend_transfer, self.id, self.transfer.round, without_doubt)
+        await self.client.run_library_transaction(amend)
 
     def note_error(self, error: Exception) -> str:
         self._question = error.question if isinstance(error, AlteredCopiesError) else None
@@ -179,6 +188,9 @@ class SeedingTask(TransferTask):
 
     async def _report_seed_changes(self) -> None:
         """Reports an event for each change in the state of the task's seeds, until the task is stopped."""
+        self._damage = {
+            root: KnownDamage(Path(root), files) for root, files in self.transfer.in_doubt.items()
+        }
         with TaskGroup(self.host) as group:
             for root, damage in self._damage.items():
                 group.spawn(root, self._follow_repairs(root, damage))

@@ -4,6 +4,8 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
+import hashlib
+import os
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
@@ -24,9 +26,12 @@ from lanternfish.library.validation import with_absolute_log_path
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
+    STAGING_FOLDER,
+    EntryKind,
     LocalCollection,
     StoreError,
     disks_of,
+    walk_folder_tree,
 )
 from lanternfish.swarm.download import wait_for_disk_jobs
 
@@ -129,6 +134,22 @@ async def _repair_and_log(inspection: FixityCheck, turns: Semaphore, one_shot: O
         await _commit(lambda: [log_failure()], inspection, one_shot)
 
 
+def digest_of_listing(path: str) -> str:
+    """Returns a text that changes with any file of a path, and that is never the same after an error."""
+    digest, root = hashlib.sha256(), LOCAL_DISK.resolve(Path(path))
+    try:
+        for parts, entry in walk_folder_tree(
+            LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False)
+        ):
+            if entry.kind is not EntryKind.FOLDER:
+                digest.update(
+                    ascii((parts, entry[1:], LOCAL_DISK.inode_and_ctime(root.joinpath(*parts)))).encode()
+                )
+    except OSError:
+        digest.update(os.urandom(16))
+    return digest.hexdigest()
+
+
 def disks_behind(path: Path) -> tuple[Path, list[str]]:
     """Returns where a path leads, and the disks that a check of it reads."""
     with contextlib.suppress(*FIXITY_CHECK_EXCEPTIONS):  # The check itself reports what is wrong.
@@ -194,7 +215,9 @@ async def _repair_from(
             one_shot.client.go_online()
             one_shot.side = Side.DOWNLOAD
             one_shot.client.reconcile_tasks(host.now)
-            await fetch_copies(uri, file_repair.scratch, file_repair.files, patience, one_shot)
+            await fetch_copies(
+                uri, file_repair.scratch, file_repair.files, patience, one_shot, file_repair.disk
+            )
             one_shot.side = None
         with one_shot.committing():
             await host.await_blocking_job(queue, partial(inspection.finish_repair, source, file_repair))
