@@ -6,7 +6,8 @@ import pytest
 from playwright.sync_api import expect
 
 from lanternfish.api import Lanternfish
-from lanternfish.runtime import Refused
+from lanternfish.daemon.remote import DaemonClient
+from lanternfish.runtime import Home, Refused
 from tests.cli.browser import click, page, visit  # noqa: F401
 from tests.store.rig import put
 
@@ -96,6 +97,27 @@ def test_the_page_takes_down_when_it_saves_and_can_publish_an_empty_edition(page
     click(page, "Leave out voices")
     click(page, "Publish the new edition")
     archivist.transfer(takedown=None, state="seeding")
+
+
+def test_the_page_takes_down_while_an_edition_is_pending(page, archivist, reader, folders):
+    visit(page, archivist)
+    catalogue = archivist.ask(*PUBLISH, folders[0])["link"]
+    id = archivist.transfer(kind="publish")["id"]
+    with (folders[1] / "film").open("wb") as film:
+        film.truncate(16 << 30)  # The pause comes long before this has been read.
+    daemon = DaemonClient(Home(archivist.home))
+    daemon.change("publish", keep=True, paths=[str(folders[1])], public=True)
+    daemon.change("pause", id=id)
+    click(page, "Publish")
+    click(page, "Files of maps")
+    click(page, "Leave out film")
+    click(page, "Save")
+    click(page, "Take down voices now")
+    expect(page.locator("#takedown")).to_contain_text("the publication is paused")
+    daemon.change("resume", id=id)
+    archivist.transfer(state="seeding", takedown=lambda found: found and found["announced"])
+    [(name, link)] = listed(reader, catalogue).items()
+    assert name == "maps" and "film" not in reader.run("files", link).stdout
 
 
 def test_a_file_that_is_left_out_on_a_shares_screen_stops_at_once(page, archivist, folders):

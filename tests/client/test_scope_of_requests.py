@@ -124,7 +124,7 @@ def test_a_spreadsheets_cover_may_be_typed_in_any_spelling_but_must_be_shared(ow
     terms = {"keep": True, "public": True, "csv": "folder,cover\nmaps,Caf\xe9.png\n"}
     with pytest.raises(Refused, match=r"Line 2: .* not among the files that are shared"):
         owner.call("publish", exclude=["*.png"], **terms)
-    owner.do("publish", **terms)
+    owner.agree("publish", paths=[maps], lift_exclusions=True, **terms)
     assert signed(owner)["maps"].cover
 
 

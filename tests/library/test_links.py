@@ -118,7 +118,7 @@ def test_a_restart_without_the_disk_keeps_the_link(folder, home, tmp_path):
         shared_path.read_piece(0)
     (tmp_path / "away").replace(folder)
     assert shared_path.read_piece(0)
-    assert share_health(shared_path) == (shared_path.manifest.total_bytes, None)
+    assert share_health(shared_path) == (shared_path.manifest.total_bytes, None, frozenset())
 
 
 def test_the_owner_is_told_which_files_changed_and_how(folder, home):

@@ -79,6 +79,16 @@ def pictures_in(manifest: Manifest) -> list[ManifestFile]:
     return [*filter(has_room_in_name, pictures)][:MAX_PREVIEWED_PICTURES]
 
 
+def pieces_without(companion: Manifest, originals: Iterable[ManifestFile]) -> int:
+    """Returns the bitset of a companion's pieces that hold no part of these files' previews."""
+    pieces = (1 << companion.piece_count) - 1
+    unwanted = {path_of_preview(kind, file) for file in originals for kind in SHAPES}
+    for index, preview in enumerate(companion.files if unwanted else ()):
+        for piece in companion.pieces_of_file(index) if "/".join(preview.path) in unwanted else ():
+            pieces &= ~(1 << piece)
+    return pieces
+
+
 def make_previews(picture: bytes) -> dict[PreviewKind, bytes]:
     """Returns none for a file that is no readable picture. Of several pages, it takes the first."""
     shapes = {kind: shape for kind, shape in SHAPES.items() if len(picture) >= shape.min_original_bytes}

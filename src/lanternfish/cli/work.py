@@ -145,7 +145,7 @@ def withdrawing_first(
     from lanternfish.library.first_withdrawal import take_back, withdraw_before_reading
     from lanternfish.library.moves import declare_moves, settle_places
     from lanternfish.library.requests import ShareRequest, takes_something_back
-    from lanternfish.library.validation import errors_as_refusals, refusal_after_withdrawal
+    from lanternfish.library.validation import errors_as_refusals
 
     with contextlib.suppress(Refused):  # It is refused again below, once any files have been withdrawn.
         declare_moves(library.database, requests[0].moved if requests else ())
@@ -168,10 +168,13 @@ def withdrawing_first(
         settle_places(library.database, requests)
         yield code if withdrawn else None
     except (Refused, click.BadParameter) as refusal:
-        if not withdrawn:
+        if not is_excluding:
             raise
+        from lanternfish.library.restrictions import keep_restrictions
+
         refused = refusal if isinstance(refusal, Refused) else Refused(str(refusal))
-        raise refusal_after_withdrawal(refused, withdrawn) from None
+        kept = keep_restrictions(library, requests, refused, withdrawn, Path.cwd())
+        raise (refusal if kept is refused else kept) from None
 
 
 def perform_transfers(

@@ -86,6 +86,7 @@ class Client:
         """
         self.host = host
         self.library = library
+        library.unix_time = lambda: host.unix_time(host.now)
         self.override_limits = self.limits = limits
         self.network: Network | None = None
         # If set, it is called once a request needs the network, and calls `connect_to_network` or raises.

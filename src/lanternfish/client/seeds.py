@@ -58,6 +58,7 @@ class Seed:
         self.intact_bytes: int | None = None
         # A message saying which of the link's files cannot be served, and what the user should do.
         self.file_warning: str | None = None
+        self.lost_files: frozenset[int] | None = None  # Their indexes, once the files have been checked.
         self._disk = ""  # Each disk has its own job queues, so that one which hangs stops no other's seeds.
         self._is_awaited = False  # Whether a reader has asked for the link before it was open.
         self._companions: TaskGroup | None = None
@@ -99,7 +100,7 @@ class Seed:
                     await self._prepare(held)
                     await self._serve()
             except Exception as error:
-                self.shared_path = self.seeding = self.file_warning = None
+                self.shared_path = self.seeding = self.file_warning = self.lost_files = None
                 self.refusal = user_message_for_error(error)
                 self._client.seeds.notify_path_watchers(self.offer.root)
             await self._host.sleep(SEED_RETRY_INTERVAL_S)
@@ -138,7 +139,6 @@ class Seed:
             TaskGroup(host) as self._companions,
         ):
             self.shared_path = shared_path
-            self.follow_previews()
             self.seeding = seeding
             self.refusal = None
             if seeds.anthology:
@@ -148,7 +148,8 @@ class Seed:
                 health = await host.await_job_noting_silence(
                     self.check_queue, check_files, partial(seeding.note_lost_files, True)
                 )
-                self.intact_bytes, file_warning = health
+                self.intact_bytes, file_warning, self.lost_files = health
+                self.follow_previews()
                 seeding.note_lost_files(file_warning is not None)
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
@@ -164,20 +165,24 @@ class Seed:
                 )
 
     def follow_previews(self) -> None:
-        """Serves the previews that the catalogue lists for this link, for as long as it serves the link."""
+        """Serves the previews that the catalogue lists for this link, each while its file is served."""
         link = self._client.seeds.previews.get((self.offer.root, self.offer.link))
-        if self._companions and self.shared_path:
-            self._companions.cancel_all_except([link])
-            if link and link not in self._companions:
-                self._companions.spawn(link, self._serve_previews(self.shared_path.manifest, link))
+        if self._companions and self.shared_path and (lost := self.lost_files) is not None:
+            self._companions.cancel_all_except([key := (link, lost)])
+            if link and key not in self._companions and len(lost) < len(self.shared_path.manifest.files):
+                self._companions.spawn(key, self._serve_previews(self.shared_path.manifest, link, lost))
 
-    async def _serve_previews(self, manifest: Manifest, link: str) -> None:
-        from lanternfish.archive.previews import PreviewCache
+    async def _serve_previews(self, manifest: Manifest, link: str, lost: frozenset[int]) -> None:
+        from lanternfish.archive.previews import PreviewCache, pieces_without
 
         host, cache = self._host, PreviewCache(self._client.library.home.path)
         source = await host.await_blocking_job("previews", partial(cache.open, manifest))
         if source and str(source.manifest.uri) == link:
-            seeding = self._client.user_node.start_seeding(source, host.now, public=self.offer.public)
+            choosing = partial(pieces_without, source.manifest, [manifest.files[index] for index in lost])
+            pieces = await host.await_blocking_job("previews", choosing)
+            seeding = self._client.user_node.start_seeding(
+                source, host.now, public=self.offer.public, pieces=pieces
+            )
             seeding.is_reported = False
             with close_on_exit(host, seeding):
                 await host.wait_until_cancelled()
@@ -254,6 +259,11 @@ class SeedManager:
         """Returns the files that are being served under this link, or None if it is not being served."""
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
+
+    def has_lost_file(self, link: str, index: int) -> bool:
+        """Whether every path from which a link is to be served lacks this file, or has yet to be checked."""
+        lost = [self._seeds[root, link].lost_files for root in self._roots.get(link, ())]
+        return bool(lost) and all(one is None or index in one for one in lost)
 
     async def wait_for_edition_lookup(self, root: str) -> None:
         """Holds back a published path's links until the publication has looked for a newer edition.

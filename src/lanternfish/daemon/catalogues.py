@@ -271,7 +271,9 @@ class CatalogueService:
         self._end_update(link)
         self._update_began_at[link] = self._host.now
         patience = patience or UPDATE_TIMEOUT_S
-        update = partial(update_catalogues, [link], patience, purpose="update")
+        update = partial(
+            update_catalogues, [link], patience, purpose="update", is_for_visitors=self._client.has_visitors
+        )
         self._updates[link] = self._client.start_one_shot(
             partial(update, makes_do=patience <= UPDATE_TIMEOUT_S), None
         )

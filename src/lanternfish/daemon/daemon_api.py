@@ -38,6 +38,7 @@ from lanternfish.daemon.queries import (
     FollowTransfer,
     InspectLink,
     ListCatalogues,
+    ListPublishedPaths,
     ListTransferFiles,
     ListTransfers,
     ListUnsoundFiles,
@@ -59,9 +60,9 @@ from lanternfish.daemon.views import (
     with_descriptions,
 )
 from lanternfish.host import PathQueue
-from lanternfish.library import keys, requests
+from lanternfish.library import keys, requests, taken_back
 from lanternfish.library.earlier_editions import find_earlier_edition
-from lanternfish.library.first_withdrawal import withdraw_before_reading
+from lanternfish.library.first_withdrawal import note_restriction, withdraw_before_reading
 from lanternfish.library.stated_rules import refuse_empty_pattern
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
@@ -164,6 +165,7 @@ class DaemonApi(Api):
             ),
             DescribeKey,
         )
+        self.register_handler(self._published_paths, ListPublishedPaths)
         self.register_handler(self._exclude, requests.ExcludeFiles)
         self.register_handler(lambda request: store_moves(client, request.moved), requests.MoveCollections)
 
@@ -357,6 +359,7 @@ class DaemonApi(Api):
         names = await client.run_library_transaction(
             partial(withdraw_before_reading, client.library.database, stated)
         )
+        await client.run_library_transaction(partial(note_restriction, client.library.database))
         try:
             if query.exclude:
                 excluding = partial(client.library.exclude_files, query)
@@ -365,6 +368,13 @@ class DaemonApi(Api):
             raise refusal_after_withdrawal(refusal, names) from None
         refuse_empty_pattern(query.exclude)  # Only now, so that the other patterns are in force.
         return await wait_for_takedown(client, 0)
+
+    async def _published_paths(self, _: ListPublishedPaths) -> list[str]:
+        choices = self._client.choices
+        listed = choices.published_edition.listed() if choices.published_edition else ()
+        places = {one.path: one.root for one in listed} | choices.unsigned_places()
+        down = taken_back.firmly(choices)
+        return sorted(path for path, root in places.items() if root not in down)
 
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library

@@ -87,7 +87,7 @@ def _blank(path: str, status: str) -> dict[str, Any]:
         | dict.fromkeys(
             ("files", "bytes", "added", "edited", "deleted", "damaged", "withdrawn", "described_files"), 0
         )
-        | {"fields": [], "bad_names": 0}
+        | {"fields": [], "bad_names": 0, "is_taken_down": False}
         | dict.fromkeys(("cover", "trouble", "moved_from", "lasting_name", "former_lasting_name"))
     )
 
@@ -137,14 +137,7 @@ def _row(
         }
         with errors_as_refusals():
             require_fit_cover(library.database.choices, request, path)
-            entry = describer.metadata_for_path(
-                path,
-                now,
-                row["bytes"],
-                lambda name, most: (
-                    LOCAL_DISK.read(join_manifest_path(Path(path), name), 0, most) if name in now else b""
-                ),
-            )
+            entry = describer.metadata_from_disk(path, selection.files)
             row |= {"about": entry.about.specified_elements(), "cover": entry.cover, "trouble": trouble}
     except Refused as refusal:
         return row | {"trouble": (selected and selected.fault) or str(refusal)}
@@ -166,8 +159,10 @@ def _row(
         asked = {one.link for one in links_listed_for(choices, listing.root)} & {*request.allow_editions}
         if allowed != asked | allowed.difference(ended, request.end_editions):
             row["fields"].append("allowed_editions")
+        edition = choices.published_edition
+        row["is_taken_down"] = bool(edition and listing.link in (edition.taken_down or ()))
         changes = "fields", "added", "edited", "deleted", "damaged", "moved_from", "former_lasting_name"
-        if not (trouble or any(map(row.get, changes))):
+        if not (trouble or row["is_taken_down"] or any(map(row.get, changes))):
             row["status"] = "unchanged"
     return row
 

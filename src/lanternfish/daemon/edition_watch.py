@@ -16,6 +16,7 @@ from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.announcing import SILENT_RING_CAUSE, PointerWatch
 from lanternfish.daemon.catalogues import CatalogueService
 from lanternfish.directory import Side
+from lanternfish.library.own_links import holds_own_edition
 from lanternfish.library.subscriptions import why_edition_may_not_be_served
 from lanternfish.node.line_watch import LineWatch
 from lanternfish.node.user import UserNode
@@ -94,9 +95,11 @@ class EditionWatch:
         if cause := why_edition_may_not_be_served(newest, record.version, record.waived_version):
             return cause
         # Visitors may notice that the line is back before the node does. But an operator who has named this
-        # edition may have a reading room with no line at all.
+        # edition, or has signed it, may have a reading room with no line at all.
         if self._line and self._line[1].is_down:
-            may_serve = record.waived_version >= newest.version
+            may_serve = record.waived_version >= newest.version or holds_own_edition(
+                self._client.choices, link
+            )
         else:
             may_serve = one is not None and self._has_answer(one)
         return None if may_serve else _NO_ANSWER

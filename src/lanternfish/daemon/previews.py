@@ -48,6 +48,8 @@ class PreviewReader:
             link
         ):
             preview = await job(partial(self._read_own, query.kind, files[query.index]))
+            if self._client.seeds.has_lost_file(link, query.index):
+                return None
         else:
             preview = await self._fetch(companion, query.kind, files[query.index])
         if not is_preview_safe_to_decode(query.kind, preview):

@@ -116,6 +116,10 @@ class DescribeKey(Request, tag="key", frozen=True):
     """An API request for the fingerprint and backup status of the key that signs the user's catalogue."""
 
 
+class ListPublishedPaths(Request, tag="published_paths", frozen=True):
+    """An API request for the paths that the catalogue lists or is about to. It reads none of them."""
+
+
 class ReadInvitation(Request, tag="invitation", frozen=True):
     """An API request to decode an invitation without accepting it."""
 

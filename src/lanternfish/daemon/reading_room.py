@@ -76,9 +76,7 @@ class ReadingRoom:
         client.has_visitors = True
         client.library.database.guard.note_visitors()
         self._host.spawn(self._keep_up_to_date())
-        self._watch = EditionWatch(
-            client, api.catalogues, lambda: self._without_own(self._open_to_visitors())
-        )
+        self._watch = EditionWatch(client, api.catalogues, self._open_to_visitors)
         self._host.spawn(self._watch.run())
         self._host.spawn(self._settle_doubts())
 
@@ -271,15 +269,12 @@ class ReadingRoom:
             raise NotOffered
 
     def _not_dark(self, catalogues: Iterable[str]) -> frozenset[str]:
-        """Leaves out those that may have withdrawn something. A publication watches the home's own."""
-        dark = {one for one in self._without_own(catalogues) if self._watch.why_dark(one)}
-        return frozenset(catalogues) - dark
+        """Leaves out those that may have withdrawn something."""
+        return frozenset(one for one in catalogues if not self._watch.why_dark(one))
 
     async def _wait_while_catching_up(self, catalogues: Iterable[str]) -> None:
         deadline = self._host.now + CATCHING_UP_S
-        while self._host.now < deadline and any(
-            map(self._watch.is_catching_up, self._without_own(catalogues))
-        ):
+        while self._host.now < deadline and any(map(self._watch.is_catching_up, catalogues)):
             await self._host.sleep(CATCHING_UP_POLL_INTERVAL_S)
 
     async def _require_current(self, catalogues: list[str]) -> None:

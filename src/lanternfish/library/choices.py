@@ -203,6 +203,15 @@ class LibrarySnapshot:
             roots |= {path: root for path, root in transfer.roots.items() if path != root}
         return roots
 
+    def unsigned_places(self) -> dict[str, str]:
+        """Returns the real path of each path that a publication is about to list, as far as it is known."""
+        _, stored = self.current_settings.unsigned_publication or (None, None)
+        roots = {place: root for root, place in self.places_by_root().items()} if stored else {}
+        places = {path: roots.get(path, path) for path in (stored.paths if stored else ())}
+        for transfer in map(self.transfers.__getitem__, self.publications()):
+            places |= transfer.roots if transfer.has_pending_request else {}
+        return places
+
     def places_by_root(self) -> dict[str, str]:
         """Returns the place of each collection that is reached through a symbolic link, by its real path."""
         places = {  # Up to format 4, only the listings and the transfers knew.

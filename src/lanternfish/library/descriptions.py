@@ -5,7 +5,8 @@ replaced. Metadata and covers from a collection's own files are read again for e
 files that are shared. An edition therefore never contains data from an excluded file.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
+from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish.archive import bags
@@ -21,6 +22,9 @@ from lanternfish.library.requests import (
 from lanternfish.library.succession import Succession
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
+from lanternfish.store import LOCAL_DISK, join_manifest_path
+from lanternfish.store.disk import FileStat
+from lanternfish.store.selection import PathComponents
 
 # Unless the user names another file, a collection's cover is the first of these files that it contains.
 DEFAULT_COVER_FILES = [
@@ -82,6 +86,15 @@ class MetadataResolver:
         return CollectionMetadata(
             typed, typed.with_defaults_from(bagged).truncated_to_limits(), cover, tuple(filter(None, quoted))
         )
+
+    def metadata_from_disk(self, path: str, files: Mapping[PathComponents, FileStat]) -> CollectionMetadata:
+        """Returns the same for selected files that have not been hashed yet. This blocks."""
+
+        def read(name: str, most: int) -> bytes:
+            return LOCAL_DISK.read(join_manifest_path(Path(path), name), 0, most) if name in names else b""
+
+        names = {"/".join(parts) for parts in files}
+        return self.metadata_for_path(path, sorted(names), sum(one.size for one in files.values()), read)
 
     def _typed_before(
         self, path: str, stated: CollectionDescription, bagged: DublinCore, size: int

@@ -129,6 +129,8 @@ class Comparer:
                 remark = "which you had left out"
             elif is_strict and not is_same and self._excluded.resembles_excluded(root, parts, stat):
                 remark = "like a file that you have excluded"
+            elif not is_same and self._excluded.was_taken_down(root, parts, stat, is_new=not old):
+                remark = "like a file that you have taken down"
             else:
                 remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))

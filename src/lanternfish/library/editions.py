@@ -1,6 +1,7 @@
 """Builds and signs a new edition of the user's catalogue, and commits it together with its links."""
 
 import os
+from collections import defaultdict
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
@@ -125,6 +126,8 @@ def draft_edition(
     counts = counts_by_listed_link(choices)
     ended = {*choices.current_settings.taken_back, *request.end_editions, *(taken_down or ())}
 
+    holders = _former_holders(succession, describer)
+
     def standing(path: str) -> tuple[bool, int]:
         """Of identical folders, the last gives the entry, so a bare copy must come first."""
         origin = succession.predecessors.get(path)
@@ -168,6 +171,10 @@ def draft_edition(
             takedowns = (before.takedowns or 0) + max(
                 counts.get(before.link, 0), len(ended.intersection(before.links))
             )
+        # Followers of the collection that had this id or name before must not take this one for a correction.
+        heir = cited_path[item.link]
+        for former in holders.get(ids[heir], []) + holders.get(name, []) * (heir in request.lasting_names):
+            takedowns = max(takedowns, former.takedowns + counts.get(former.link, 0) + 1)
         items[item.link] = replace(
             item,
             earlier=earlier or msgspec.UNSET,
@@ -182,6 +189,12 @@ def draft_edition(
     remarks = [describe_unlisted_later_folders(choices, roots)] if choices.outdating_version else []
     if dropped := [shown(one.path) for one in succession.dropped]:
         remarks.append(f"No longer listed: {join_truncated(dropped, MAX_REMARKS_OF_A_KIND)}.")
+    if (
+        choices.published_edition
+        and choices.published_edition.copies
+        and not choices.current_settings.taken_back.keys() & roots
+    ):
+        remarks.append(choices.published_edition.copies)
     still_allowed = {old.link for item in items.values() for old in item.earlier or ()}
     if lapsed := sorted({*lapsed} - still_allowed):
         remarks.append(f"Mirrors may no longer serve: {join_truncated(lapsed, MAX_REMARKS_OF_A_KIND)}.")
@@ -207,6 +220,19 @@ def draft_edition(
         described,
         remarks,
     )
+
+
+def _former_holders(
+    succession: Succession, describer: MetadataResolver
+) -> dict[str, list[PublishedCollection]]:
+    """Returns the collections that have left the catalogue or are leaving, by their ids and names."""
+    holders = defaultdict(list)
+    for one in _retired_after(succession):
+        entry = describer.entry_of(one)  # On a new computer, only the catalogue knows.
+        counted = replace(one, takedowns=max(one.takedowns, (entry and entry.takedowns) or 0))
+        for mark in {one.cited_id or (entry and entry.id) or "", *one.lasting_names} - {""}:
+            holders[mark].append(counted)
+    return holders
 
 
 def _choose_ids(
@@ -306,6 +332,7 @@ def commit_published_edition(
             )
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
+        counts = counts_by_listed_link(draft)
         taken_back.record(draft, {one.root for one in draft.listings} - {one.root for one in listings})
         draft.editions[SINGLE_ROW_KEY] = PublishedEdition(
             str(signer.uri),
@@ -316,7 +343,11 @@ def commit_published_edition(
             tuple(listings),
             seeder_visibility_of(transfer.request) == "public",
             draft.published_edition.number + 1 if draft.published_edition else 1,
-            _retired_after(edition.succession),
+            # A follower may have seen a count that only an edition between two publications had.
+            tuple(
+                replace(one, takedowns=one.takedowns + counts.get(one.link, 0))
+                for one in _retired_after(edition.succession)
+            ),
             taken_down=(),
             signed_for=None if any(one.damage.files for one in readings.values()) else (id, transfer.round),
         )

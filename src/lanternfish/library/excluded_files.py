@@ -9,6 +9,7 @@ import hashlib
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,9 +17,10 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.contents import ContentId, content_of_hashed, read_content
+from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.database import Database
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
+from lanternfish.library.withdrawals import GivenOut, files_taken_down
 from lanternfish.store import LOCAL_DISK, EntryKind, FileSelectionRules, join_manifest_path
 from lanternfish.store.disk import FileStat
 from lanternfish.store.mounts import disks_of
@@ -73,6 +75,14 @@ class ExcludedFiles:
         return content not in self._listed_contents and not any(
             content in self._contents_of(link.document) for path in paths for link in path.links[:1]
         )
+
+    def was_taken_down(self, root: str, parts: PathComponents, stat: FileStat, *, is_new: bool) -> bool:
+        """Whether a takedown has covered this content anywhere, or a file of this name here."""
+        if is_new and "/".join(parts) in self._names_taken_down.get(root, ()):
+            return True
+        alike = self._contents_taken_down.get(stat.size) if stat.size else None
+        content = read_content(join_manifest_path(Path(root), *parts), stat) if alike else None
+        return bool(alike and content in alike)
 
     def matches_a_pattern(self, parts: PathComponents) -> bool:
         """Whether some path would exclude this file, if any of the folders above it were a copy of that."""
@@ -133,6 +143,24 @@ class ExcludedFiles:
         for root, note in self._all_notes():
             origins[note.size][note.sample].add(root)
         return origins
+
+    @cached_property
+    def _taken_down(self) -> dict[str | None, GivenOut]:
+        found = files_taken_down(self._database, self._choices)
+        return {
+            root: {one for one in its if one[1] not in self._listed_contents} for root, its in found.items()
+        }
+
+    @cached_property
+    def _names_taken_down(self) -> dict[str | None, set[str]]:
+        return {root: {name for name, _ in files} for root, files in self._taken_down.items()}
+
+    @cached_property
+    def _contents_taken_down(self) -> dict[int, set[ContentId]]:
+        by_size = defaultdict(set)
+        for _, content in chain.from_iterable(self._taken_down.values()):
+            by_size[size_of(content)].add(content)
+        return by_size
 
     @cached_property
     def _answers(self) -> set[tuple[bytes, ...]]:

@@ -7,7 +7,7 @@ The review comes afterwards, and withdraws whatever can be found only by reading
 
 import contextlib
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,10 +26,10 @@ from lanternfish.library.requests import (
     states_no_hidden,
 )
 from lanternfish.library.validation import absolute_path, errors_as_refusals
-from lanternfish.library.withdrawals import files_given_out_below
+from lanternfish.library.withdrawals import contents_ended_with, files_given_out_below
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import FileSelectionRules
-from lanternfish.store.exclusions import interpret_without_reading
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store.exclusions import interpret_without_reading, matches_a_whole_path
 from lanternfish.store.selection import is_hidden_file
 
 
@@ -70,7 +70,24 @@ def take_back(
         if new := {*stated, *filter(os.path.exists, without)} - taken_back.firmly(choices):
             with database.transaction() as draft:
                 taken_back.record(draft, sorted(new))
+                _revoke_approvals(database, draft, new)
     return _withdraw_hidden_files(database, request, follows_links) if states_no_hidden(request) else []
+
+
+def note_restriction(database: Database) -> None:
+    """Makes every later request confirm its new files, if anything has been taken back."""
+    if (choices := database.read_snapshot()).current_settings.taken_back and not choices.has_excluded:
+        with database.transaction() as draft:
+            draft.mark_as_having_excluded()
+
+
+def _revoke_approvals(database: Database, draft: LibrarySnapshot, ended: Collection[str]) -> None:
+    """Keeps a publication that was approved earlier from listing what only these links had."""
+    for id in (id for id in draft.publications() if draft.transfers[id].has_pending_request):
+        contents = contents_ended_with(database, draft, ended).union(split_ids(draft.transfers[id].revoked))
+        draft.transfers[id] = replace(
+            draft.transfers[id], revoked=b"".join(sorted(filter(size_of, contents)))
+        )
 
 
 def _is_path(text: str) -> bool:
@@ -94,7 +111,8 @@ def _withdraw_files(
     if SINGLE_ROW_KEY not in choices.withheld and any(earlier):
         with database.transaction() as draft:
             draft.mark_as_having_excluded()
-    stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]
+    beside = [Path(one.path) for one in requests if isinstance(one, ShareRequest)]
+    stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd, beside)]
     added: dict[str, list[str]] = {}
     hits = set()
     for root, patterns in stated:
@@ -129,6 +147,7 @@ def _withdraw_hidden_files(
     """Ends each link of the request's paths that has a hidden file, and withdraws those files' content."""
     names = set[str]()
     choices = database.read_snapshot()
+    pending = {*choices.unsigned_places().values()}
     own = {path: rules.hidden for path, rules in _own_rules(request).items() if rules.hidden is not None}
     for path, root, is_named in _paths_of(choices, request, follows_links):
         if own.get(path, request.hidden if is_named else None) is not False:
@@ -142,7 +161,12 @@ def _withdraw_hidden_files(
                 ended.append(issued.link)
                 hidden.update(content_of_hashed(files[name]) for name in found)
                 names |= found
-        if ended:
+        asked = choices.record_at(root).proposal  # A pending request may be about to give them out.
+        if (
+            ended
+            or (asked and asked.rules.hidden)
+            or (root in pending and choices.rules_after(root, KEEP_STORED_RULES).hidden)
+        ):
             with database.transaction() as draft:
                 add_exclusions(database, draft, {root: FileSelectionRules(hidden=False)})
                 _withdraw_contents(draft, root, hidden - shown)
@@ -161,14 +185,15 @@ def _paths_of(
 ) -> Iterator[tuple[str, str, bool]]:
     """Yields each path of a request, its real path as the records know it, and whether it is named."""
     roots = {path: root for one in choices.transfers.values() for path, root in one.roots.items()}
-    roots |= {one.path: one.root for one in choices.listings}
+    places = choices.unsigned_places() | {one.path: one.root for one in choices.listings}
+    roots |= places
     if isinstance(request, ShareRequest):
         named, kept, without = {request.path: None}, [], []
     else:
         folders = {*map(_spelled_out, request.subfolders)}
-        inner = (one.path for one in choices.listings if os.path.dirname(one.path) in folders)
+        inner = (path for path in places if os.path.dirname(path) in folders)
         named = dict.fromkeys((*inner, *map(_spelled_out, request.paths)))
-        kept = [one.path for one in choices.listings if request.keep]
+        kept = [*places] if request.keep else []
         named = named if request.paths or folders else dict.fromkeys(kept)
         without = [*map(_spelled_out, request.without)]
     for path in dict.fromkeys((*kept, *named)):
@@ -184,12 +209,25 @@ def _own_rules(request: ShareRequest | PublishCatalogueRequest) -> dict[str, Req
 
 
 def _stated_patterns(
-    choices: LibrarySnapshot, request: ShareRequest | PublishCatalogueRequest, cwd: Path | None
+    choices: LibrarySnapshot,
+    request: ShareRequest | PublishCatalogueRequest,
+    cwd: Path | None,
+    beside: Sequence[Path],
 ) -> Iterator[tuple[str, list[str]]]:
-    """Yields the real path of each of a request's paths, with its patterns."""
+    """Yields the real path of each of a request's paths, with its patterns, unless they are mistakes.
+
+    `beside` has the paths of all the shares that are requested together.
+    """
     own = {path: rules.exclude or () for path, rules in _own_rules(request).items()}
-    for path, root, is_named in _paths_of(choices, request):
-        stated = dict.fromkeys(request.exclude or (), is_named) | dict.fromkeys(own.get(path, ()), True)
+    paths, general = [*_paths_of(choices, request)], request.exclude or ()
+    if not request.exclude_as_is:
+        named = [Path(path) for path, _, is_named in paths if is_named]
+        if isinstance(request, PublishCatalogueRequest):
+            named = [*{*named, *(Path(_spelled_out(path)) for path in request.paths)}]
+        kept = [Path(path) for path, _, is_named in paths if not is_named]
+        general = tuple(one for one in general if not matches_a_whole_path(beside or named, kept, one, cwd))
+    for path, root, is_named in paths:
+        stated = dict.fromkeys(general, is_named) | dict.fromkeys(own.get(path, ()), True)
         patterns = []
         for typed in filter(None, stated):
             start = None if request.exclude_as_is else cwd

@@ -1,41 +1,65 @@
 """Stops the seeding of a download once the catalogue that it came from has taken it down.
 
 Only a catalogue that listed the link when it was requested counts, so a stranger's cannot list a link later
-in order to silence its seeders. Only stored editions are read, and nothing here looks one up. An edition that
-merely replaces the link stops nothing. Every function that takes the database blocks.
+in order to silence its seeders. The home may have been behind then, so each catalogue's next edition is asked
+too. Only stored editions are read, and nothing here looks one up. An edition that merely replaces the link
+stops nothing. Every function that takes the database blocks.
 """
 
 from collections.abc import Collection
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from lanternfish.library import rounds
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
-from lanternfish.library.records import SourceEntry, Transfer
+from lanternfish.library.records import SourceEntry, SubscriptionRecord, Transfer
 from lanternfish.library.requests import DownloadRequest
 
+if TYPE_CHECKING:
+    from lanternfish.archive.catalogue import CatalogueEntry, EntryIndex
 
-def find_sources(database: Database, request: DownloadRequest) -> dict[str, SourceEntry]:
-    """Returns the entry that lists or allows a seeded link, in each followed catalogue that has one."""
-    found = {}
-    for catalogue, followed in database.choices.catalogues.items() if request.seed else ():
+
+def with_sources(database: Database, transfer: Transfer, unix_time: float) -> Transfer:
+    """Notes the entry that lists or allows a seeded link, in each followed catalogue that has one."""
+    if not transfer.visibility():
+        return transfer
+    found, possible = {}, {}
+    for catalogue, followed in database.choices.catalogues.items():
         # Imported here, so that downloads that use no catalogue start faster.
         from lanternfish.archive.catalogue import entry_with_link
 
         content = followed.document and database.load_document(followed.document)
-        if followed.document and content and (entry := entry_with_link(content, request.link)):
-            found[catalogue] = SourceEntry(
-                followed.document, entry.id or "", entry.lasting_name, entry.takedowns or 0
-            )
-    return found
+        if followed.document and content and (entry := entry_with_link(content, transfer.subject())):
+            found[catalogue] = _as_source(followed.document, entry)
+        elif transfer.subject() not in followed.former_links:  # Its owner seeds it in spite of that edition.
+            possible[catalogue] = followed.version or 0
+    return replace(
+        transfer, sources=found, possible_sources=possible, requested_at=int(unix_time) if possible else 0
+    )
 
 
 def has_unread_edition(choices: LibrarySnapshot, transfer: Transfer) -> bool:
-    return any(
-        (followed := choices.catalogues.get(catalogue)) and followed.document not in (None, source.document)
-        for catalogue, source in transfer.sources.items()
-    )
+    return bool(_unread_catalogues(choices, transfer))
+
+
+def _unread_catalogues(choices: LibrarySnapshot, transfer: Transfer) -> list[str]:
+    if not (isinstance(transfer.request, DownloadRequest) and choices.catalogues):
+        return []
+    possible = transfer.possible_sources
+    if possible is None:
+        possible = (
+            dict.fromkeys(choices.catalogues, 0) if transfer.request.seed and not transfer.sources else {}
+        )
+
+    def is_unread(catalogue: str) -> bool:
+        if not ((followed := choices.catalogues.get(catalogue)) and followed.document):
+            return False
+        source = transfer.sources.get(catalogue)
+        return followed.document != source.document if source else followed.version != possible[catalogue]
+
+    return [*filter(is_unread, possible | transfer.sources)]
 
 
 def obey(database: Database) -> None:
@@ -44,32 +68,73 @@ def obey(database: Database) -> None:
     from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 
     with holding_whole_editions(), database.transaction(transfers_only=True) as draft:
-        ids = [id for id, one in draft.transfers.items() if has_unread_edition(draft, one)]
-        for catalogue in sorted({one for id in ids for one in draft.transfers[id].sources}):
-            if not (document := (followed := draft.catalogues.get(catalogue)) and followed.document):
-                continue
-            edition = SubscriptionTable(database).load_edition(document)
-            index = edition and EntryIndex(edition.collections)
-            for id in (id for id in ids if catalogue in draft.transfers[id].sources):
+        unread = {
+            id: found for id, one in draft.transfers.items() if (found := _unread_catalogues(draft, one))
+        }
+        for id in (
+            id for id in unread if (one := draft.transfers[id]).possible_sources is None and not one.sources
+        ):
+            draft.transfers[id] = replace(draft.transfers[id], possible_sources=dict.fromkeys(unread[id], 0))
+        for catalogue in sorted({one for found in unread.values() for one in found}):
+            followed = draft.catalogues[catalogue]
+            edition = SubscriptionTable(database).load_edition(followed.document)
+            index = EntryIndex(edition.collections if edition else ())
+            for id in (id for id in unread if catalogue in unread[id]):
                 transfer = draft.transfers[id]
-                source = replace(transfer.sources[catalogue], document=document)
-                if index:  # A damaged edition says nothing.
+                if catalogue in (transfer.possible_sources or ()):
+                    transfer = _adopting(transfer, catalogue, followed, index)
+                if (source := transfer.sources.get(catalogue)) and followed.document:
                     listed = index.with_link(transfer.subject())
                     entry = listed or index.continuing(source.id, source.name)
-                    if not listed and (not entry or (entry.takedowns or 0) != source.takedowns):
-                        draft.transfers[id] = _stopped(transfer, catalogue)
-                        continue
-                    assert entry
-                    source = SourceEntry(document, entry.id or "", entry.lasting_name, entry.takedowns or 0)
-                draft.transfers[id] = replace(transfer, sources=transfer.sources | {catalogue: source})
+                    # A damaged edition says nothing.
+                    if edition and not listed and (not entry or (entry.takedowns or 0) != source.takedowns):
+                        transfer = _stopped(transfer, catalogue)
+                    else:
+                        source = (
+                            _as_source(followed.document, entry)
+                            if entry
+                            else replace(source, document=followed.document)
+                        )
+                        transfer = replace(transfer, sources=transfer.sources | {catalogue: source})
+                draft.transfers[id] = transfer
+
+
+def _adopting(
+    transfer: Transfer, catalogue: str, followed: SubscriptionRecord, index: "EntryIndex"
+) -> Transfer:
+    """Decides by its first edition since the request whether a catalogue is one of a download's sources.
+
+    A link that no other catalogue has listed probably came from this one, even if it has been signed since.
+    """
+    from lanternfish.archive.pointer import unix_time_of_version
+
+    link, sources = transfer.subject(), transfer.sources
+    rest = {one: version for one, version in (transfer.possible_sources or {}).items() if one != catalogue}
+    is_credible = not sources or unix_time_of_version(followed.version or 0) <= transfer.requested_at
+    if catalogue not in sources and (is_credible or not transfer.requested_at):
+        if entry := index.with_link(link):
+            sources = sources | {catalogue: _as_source("", entry)}
+        elif link in followed.former_links:  # The edition that listed it has come and gone unread.
+            heir = index.with_link(followed.former_links[link] or "")
+            former = (
+                SourceEntry("", heir.id or "", heir.lasting_name, 0) if heir else SourceEntry("", "", "", 0)
+            )
+            sources = sources | {catalogue: former}
+    return replace(transfer, sources=sources, possible_sources=rest)
+
+
+def _as_source(document: str, entry: "CatalogueEntry") -> SourceEntry:
+    return SourceEntry(document, entry.id or "", entry.lasting_name, entry.takedowns or 0)
 
 
 def _stopped(transfer: Transfer, catalogue: str) -> Transfer:
     requests = [one for one in _requests_of(transfer) if one.seed]
     stopped = rounds.with_every_request(lambda one: replace(one, seed=False, public=False), transfer)
     if not requests:
-        return replace(transfer, sources={})
-    return replace(stopped, sources={}, taken_down_by=catalogue, was_public=requests[-1].public)
+        return replace(transfer, sources={}, possible_sources={})
+    return replace(
+        stopped, sources={}, possible_sources={}, taken_down_by=catalogue, was_public=requests[-1].public
+    )
 
 
 def _requests_of(transfer: Transfer) -> Collection[DownloadRequest]:

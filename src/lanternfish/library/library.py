@@ -2,7 +2,7 @@
 
 A request is first checked against the file system, and converted to the form in which it is stored. It is
 then applied to a copy of the stored choices, inside one transaction. A refusal at either step changes
-nothing, apart from withdrawing files.
+nothing, apart from the request's restrictions.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -25,7 +25,6 @@ from lanternfish.library.earlier_editions import edition_replaced_by, with_earli
 from lanternfish.library.known_files import KnownFiles
 from lanternfish.library.moves import locate_inner_paths, note_places, settle_places
 from lanternfish.library.path_rules import (
-    add_exclusions,
     propose_rules_of,
 )
 from lanternfish.library.priorities import prioritised
@@ -46,7 +45,6 @@ from lanternfish.library.requests import (
     PrioritiseDownload,
     PublishCatalogueRequest,
     RemoveTransfer,
-    RequestWithExclusionRules,
     ResumeTransfer,
     ScheduleFixityChecks,
     ShareRequest,
@@ -55,7 +53,6 @@ from lanternfish.library.requests import (
     TransferRequest,
     UnsubscribeFromCatalogue,
     exclusion_rules_by_path,
-    states_exclusions,
     takes_something_back,
 )
 from lanternfish.library.roles import MirrorRole, SeedingRoles, seeding_roles_of
@@ -87,8 +84,6 @@ from lanternfish.store.source import FULL_DISK_ERRORS
 if TYPE_CHECKING:
     from lanternfish.library.review import SharingReview
 
-RulesT = TypeVar("RulesT", bound=RequestWithExclusionRules)
-
 NO_SUCH_TRANSFER_MESSAGE = "There is no such collection. Give an id or name that `list` shows."
 
 
@@ -118,6 +113,7 @@ class Library:
 
     def __init__(self, home: Home, *, for_daemon: bool = False, can_ask: bool = False) -> None:
         self.home = home
+        self.unix_time: Callable[[], float] = float  # A client puts its host's clock here. Zero is unknown.
         self.fixity_log_lock = threading.Lock()  # Checks of different disks share one counter of entries.
         # Each log's entries are numbered and written under its own lock, so that they stay in order.
         self.locks_by_log: defaultdict[Path, threading.RLock] = defaultdict(threading.RLock)
@@ -162,40 +158,12 @@ class Library:
         try:
             return self._add_transfers(requests, last_check)
         except Refused as refusal:
-            withdrawals = [self._withdraw_despite_refusal(request) for request in requests]
-            if not any(withdrawals):
+            offers = [one for one in requests if isinstance(one, ShareRequest | PublishCatalogueRequest)]
+            if not any(map(takes_something_back, offers)):
                 raise
-            raise Refused(
-                f"What you excluded is no longer served, but there is no new link yet. {refusal}",
-                "withdrawn",
-                refusal.code,
-            ) from None
+            from lanternfish.library.restrictions import keep_restrictions
 
-    def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:
-        """Commits a refused request's exclusions if they withdraw a file, and returns whether it did."""
-        if not (isinstance(request, ShareRequest | PublishCatalogueRequest) and states_exclusions(request)):
-            return False
-        with contextlib.suppress(Refused), errors_as_refusals():
-            # Only the added patterns are kept, so nothing is lifted. The rest may be what is wrong.
-            if isinstance(request := _only_added_patterns(request), PublishCatalogueRequest):
-                from lanternfish.library.publication import interpret_publication
-
-                own = {path: _only_added_patterns(one) for path, one in request.choices.items()}
-                request = replace(
-                    request, choices=own, descriptions={}, csv=None, allow_editions=[], end_editions=[]
-                )
-                request = interpret_publication(self.database, request, must_exist=False)
-            else:
-                request = self._validated_share(request)
-            shares = [
-                ShareRequest(path, hidden=rules.hidden, exclude=rules.exclude)
-                for path, rules in exclusion_rules_by_path(request).items()
-                if os.path.exists(path)
-            ]
-            if (review := self.review_files_to_share(*shares, only_excluding=True)).withdrawn:
-                self._commit_exclusions([replace(one, hidden=None) for one in shares if one.exclude], review)
-                return True
-        return False
+            raise keep_restrictions(self, offers, refusal) from None
 
     def _add_transfers(
         self, requests: Sequence[TransferRequest], last_check: Callable[[], object]
@@ -226,21 +194,9 @@ class Library:
 
     def exclude_files(self, request: ExcludeFiles) -> None:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
-        with errors_as_refusals():
-            settle_places(self.database, [ShareRequest(request.path)])
-            share = self._validated_share(
-                _only_added_patterns(ShareRequest(request.path, exclude=request.exclude))
-            )
-            self._commit_exclusions([share], self.review_files_to_share(share, only_excluding=True))
+        from lanternfish.library.restrictions import exclude_files
 
-    def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
-        places = [(share, _roots_of(share)) for share in shares]
-        roots = {root: share.selection_rules for share, its in places for root in its.values()}
-        named = {path: root for _, its in places for path, root in its.items()}
-        with self.database.transaction() as draft:
-            add_exclusions(self.database, draft, roots)
-            note_places(draft, named)
-            review.record_exclusions(self.database, draft)
+        exclude_files(self, request)
 
     def review_files_to_share(
         self, *requests: ShareRequest | PublishCatalogueRequest, only_excluding: bool = False
@@ -434,10 +390,8 @@ class Library:
         match request:
             case DownloadRequest():
                 get = with_earlier_edition(self.database, self._validated_get(request))
-                sources = followed_takedowns.find_sources(self.database, get)
-                return Transfer(
-                    get, replaces_edition=edition_replaced_by(self.database, get), sources=sources
-                )
+                transfer = Transfer(get, replaces_edition=edition_replaced_by(self.database, get))
+                return followed_takedowns.with_sources(self.database, transfer, self.unix_time())
             case MirrorCatalogueRequest():
                 link, to = normalise_catalogue_link(request.link), absolute_path(request.to)
                 return Transfer(replace(request, link=link, to=to), limit_set_in=1)
@@ -516,6 +470,7 @@ class Library:
             taken_back.require_same_edition(draft, request)
             request = replace(request, kept_from=None)
             new = replace(new, request=request, follows=draft.published_edition.number)
+        if isinstance(request, PublishCatalogueRequest):
             taken_back.note_named_again(draft, {*new.roots.values(), *request.allow_editions})
         if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
@@ -569,10 +524,6 @@ class Library:
                 system.write_file_at_offset(
                     self.home.path / DISK_RESERVE_FILE, 0, os.urandom(DISK_RESERVE_BYTES), DISK_RESERVE_BYTES
                 )
-
-
-def _only_added_patterns(stated: RulesT) -> RulesT:
-    return replace(stated, exclude=tuple(filter(None, stated.exclude or ())), lift_exclusions=False)
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:

@@ -350,7 +350,8 @@ def _complete_request(
     if any(rules_including_pending(library.database, draft, id, one.root) != one.rules for one in readings):
         raise ScanSupersededError
     # A file may have been withdrawn through another path since the request was reviewed.
-    released, withdrawn = {*split_ids(latest.released)}, library.database.choices.withdrawn_contents
+    released, revoked = {*split_ids(latest.released)}, {*split_ids(latest.revoked)}
+    withdrawn, released = library.database.choices.withdrawn_contents | revoked, released - revoked
     for reading in readings if withdrawn else ():
         files = reading.shared_path.manifest.files
         contents = {content_id(file.size, file.root): file.path for file in files}

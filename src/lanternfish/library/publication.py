@@ -222,6 +222,26 @@ def interpret_publication(
     )
 
 
+def paths_within_reach(
+    choices: LibrarySnapshot, request: PublishCatalogueRequest
+) -> tuple[list[str], list[str]]:
+    """Returns the paths that a request's exclusions apply to, and those that they reach only as paths.
+
+    This is for a request that is refused, so a faulty path is skipped, and a pending edition is kept too.
+    """
+    known = [*dict.fromkeys((*(one.path for one in choices.listings), *choices.unsigned_places()))]
+    named, unwanted = list[str](), {*map(Path, taken_back.left_out_paths(choices))}
+    for folder in request.subfolders:
+        with contextlib.suppress(Refused, OSError):
+            named += _subfolders(require_readable_path(folder), known)
+    named = [path for path in named if _root_of(path) not in unwanted]
+    for path in request.paths:
+        with contextlib.suppress(Refused):
+            named.append(absolute_path(path))
+    kept = [path for path in known if request.keep and path not in named and _root_of(path) not in unwanted]
+    return ([*dict.fromkeys(named)], kept) if request.paths or request.subfolders else (kept, [])
+
+
 def _describe_file(
     find_file: FileFinder, collection: str, name: Path, stated: CollectionDescription
 ) -> dict[str, DublinCore]:

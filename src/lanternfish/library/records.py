@@ -77,6 +77,10 @@ class Transfer(StoredRecord, frozen=True):
     sources: dict[
         str, SourceEntry
     ] = {}  # By the link of each catalogue that listed it when it was requested.
+    # The version that was held then of each other followed catalogue, until the next has been read. It is
+    # None if the request's sources have never been sought, as by the first releases.
+    possible_sources: dict[str, int] | None = None
+    requested_at: int = 0  # A Unix time.
     taken_down_by: str | None = None  # The one of them for which its seeding has been stopped.
     was_public: bool = False  # How it had been seeding.
     # The remaining fields apply only to shares and published catalogues.
@@ -93,6 +97,8 @@ class Transfer(StoredRecord, frozen=True):
     unanswered: str | None = None  # The question that keeps the pending request from being carried out.
     late_question: dict[str, str] | None = None  # The `text` and `code` of any question in `refusal`.
     released: bytes = b""  # The ids of the withdrawn content that the pending request may give out again.
+    # The ids of the content whose links have been ended since that request was made.
+    revoked: bytes = b""
     # The number of the last request that finished, with new links or a refusal. It is 0 until links have been
     # issued.
     answered: int = 0
@@ -109,9 +115,8 @@ class Transfer(StoredRecord, frozen=True):
         return self.answered < self.round
 
     def as_answered(self) -> Self:
-        return replace(
-            self, answered=self.round, approvals={}, unchanged={}, accepted={}, released=b"", supersedes=0
-        )
+        done = replace(self, answered=self.round, approvals={}, unchanged={}, accepted={}, supersedes=0)
+        return replace(done, released=b"", revoked=b"")
 
     @property
     def rounds(self) -> tuple[int, ...]:
@@ -245,6 +250,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     moved_from: tuple[str, int] | None = None
     inventory: str | None = None  # The document with the files that a check expects.
     has_excluded: bool = False  # Whether anything has ever been excluded from this collection.
+    has_been_taken_down: bool = False  # Whether it has been left out, or a link of it has been ended.
     has_been_anonymous: bool = False  # Whether any of the `past_links` may identify a hidden publisher.
     excluded_files: str | None = None  # The document by which they are recognised. See `excluded_files.py`.
 
@@ -357,6 +363,7 @@ class PublishedEdition(StoredRecord, frozen=True):
     reduced: str | None = None  # The document of the edition that has been signed without them.
     takedown: Literal["unsigned", "signed", "announced"] | None = None  # How far that edition has got.
     signed_for: tuple[str, int] | None = None  # The id and round of the request that it has met in full.
+    copies: str | None = None  # Names the files that still go out, and have the content of one that has left.
 
     def listed(self) -> list[PublishedCollection]:
         gone = {*(self.taken_down or ())}

@@ -44,7 +44,13 @@ def asked_again(
             if transfer.round == old.round and not (staged or rounds.is_listing(again)):
                 transfer = rounds.restarted(transfer)
             if again.seed:  # Asking again also ends a stop for a takedown.
-                transfer = replace(transfer, sources=new.sources | old.sources, taken_down_by=None)
+                transfer = replace(
+                    transfer,
+                    sources=new.sources | old.sources,
+                    possible_sources=(new.possible_sources or {}) | (old.possible_sources or {}),
+                    requested_at=new.requested_at or old.requested_at,
+                    taken_down_by=None,
+                )
             return replace(transfer, paused=False), round
     place = (
         old.request.to

@@ -27,6 +27,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import require_complete_bag
+from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.library import lineage, taken_back, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import ContentId
@@ -37,7 +38,7 @@ from lanternfish.library.copied_files import (
 )
 from lanternfish.library.damage import survey_files
 from lanternfish.library.database import Database
-from lanternfish.library.descriptions import as_description
+from lanternfish.library.descriptions import MetadataResolver
 from lanternfish.library.differences import Comparer, Comparison, FilesSelectedFromPath
 from lanternfish.library.excluded_files import ExcludedFiles
 from lanternfish.library.inventories import find_deleted_excluded_files
@@ -60,7 +61,7 @@ from lanternfish.library.records import (
 )
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.library.succession import Succession, find_succession
-from lanternfish.library.validation import absolute_path, refuse_if_excluded_by_parent
+from lanternfish.library.validation import absolute_path, errors_as_refusals, refuse_if_excluded_by_parent
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -143,6 +144,8 @@ class SharingReview(NamedTuple):
             if isinstance(request, PublishCatalogueRequest):
                 leaving = {*request.left_out, *(one.root for one in self.succession.dropped if one.root)}
                 taken_back.record(draft, sorted(leaving - found.keys()))
+                if leaving:
+                    draft.mark_as_having_excluded()
             for root in found:
                 path = draft.paths[key := hashed_record_key(root)]
                 if isinstance(request, ShareRequest):
@@ -192,14 +195,17 @@ def review_files_to_share(
         # A file that is excluded after it has gone may be back under another name.
         or any(withdrawals.excludes_only_what_has_gone(database, before, draft, root) for root in selections)
     )
-    has_excluded = may_have_excluded or draft.has_excluded or bool(left_out)
+    is_ending = any(
+        isinstance(one.request, PublishCatalogueRequest) and one.request.end_editions for one in stated
+    )
+    has_excluded = may_have_excluded or draft.has_excluded or bool(left_out) or is_ending
     review = SharingReview(selections, withdrawn, copied_files, has_excluded, excluded)
     if only_excluding:
         return review
     asker = _Asker(database, before, draft, transfers, publication, review)
     review = asker.ask(can_ask, is_strict=may_have_excluded or asker.is_restored)
-    # A refusal commits a first exclusion that withdraws a file, so its repetition will be reviewed strictly.
-    if withdrawn and review.consent_question and not may_have_excluded:
+    # A refusal keeps a first restriction, so the request's repetition will be reviewed strictly.
+    if has_excluded and review.consent_question and not may_have_excluded:
         return asker.ask(can_ask, is_strict=True)
     return review
 
@@ -392,25 +398,42 @@ class _Asker:
         files = [file for its in asked.values() for file in its]
         last = lineage.last_published_catalogue(self._database) if self._publication else None
         entries = {item.link: item for item in last.collections} if last else {}
-        request = self._publication and self._publication.request
-        typed = request.descriptions if isinstance(request, PublishCatalogueRequest) else {}
 
-        def with_terms(path: str, listing: PublishedCollection | None) -> str:
+        def with_terms(path: str, about: DublinCore | None) -> str:
             """Whoever confirms two swapped folders as edits would swap their licences, so these are shown."""
-            about = as_description(typed.get(path, "")).specified_elements()
-            if listing and listing.link in entries:
-                about = entries[listing.link].to_dublin_core().specified_elements() | about
-            elif listing and listing.typed:
-                about = listing.typed.specified_elements() | about
-            title = f"“{shown(about['title'])}”" if about.get("title") else "no title"
-            rights = f"licence: {shown(about['rights'])}" if about.get("rights") else "no licence"
-            return f"{shown(path)} ({title}, {rights})" if listing or about else f"{shown(path)} (new)"
+            if about is None:
+                return f"{shown(path)} (new)"
+            title = f"“{shown(about.title)}”" if about.title else "no title"
+            rights = f"licence: {shown(about.rights)}" if about.rights else "no licence"
+            return f"{shown(path)} ({title}, {rights})"
 
+        def as_listed(one: PublishedCollection) -> str:
+            entry = entries.get(one.link)
+            return with_terms(one.path, entry.to_dublin_core() if entry else one.typed or DublinCore())
+
+        def as_signed(path: str) -> str:
+            assert describer
+            files = self._review.selections[roots[path]].selection.files
+            try:
+                with errors_as_refusals():
+                    about = describer.metadata_from_disk(path, files).about
+            except Refused as refusal:  # Signing will be refused for the same reason.
+                return f"{shown(path)} ({str(refusal).removesuffix('.')})"
+            is_bare = path not in succession.predecessors and not about.specified_elements()
+            return with_terms(path, None if is_bare else about)
+
+        request = self._publication and self._publication.request
+        describer = (
+            MetadataResolver(request, last, succession)
+            if isinstance(request, PublishCatalogueRequest)
+            else None
+        )
         roots = self._publication.roots if self._publication else {}
-        concerned = {path: succession.predecessors.get(path) for path in roots if roots[path] in asked}
         collections = {
-            "These collections would be withdrawn": [with_terms(one.path, one) for one in leaving],
-            "These collections would be published": [with_terms(*one) for one in concerned.items()],
+            "These collections would be withdrawn": [*map(as_listed, leaving)],
+            "These collections would be published": [
+                as_signed(path) for path in roots if roots[path] in asked
+            ],
         }
         digest = digest_of((self._warning, self._restore, [one.root for one in leaving]), files)
         question = consent_question(self._warning, collections, files, digest)

@@ -80,6 +80,7 @@ class ShareHealth(NamedTuple):
 
     sound_bytes: int
     notice: str | None
+    lost: frozenset[int] = frozenset()  # The indexes of the files that readers cannot get.
 
 
 def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealth:
@@ -88,7 +89,8 @@ def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealt
         changes = shared_path.find_changed_files()
     except OSError as error:
         cause = "has gone" if error.errno == errno.ENODEV else f"cannot be read ({error.strerror})"
-        return ShareHealth(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")
+        notice = f"{where} {cause}. Check its disk; it is served again as soon as it is back."
+        return ShareHealth(0, notice, frozenset(range(len(manifest.files))))
     if not changes.file_indexes:
         return ShareHealth(manifest.total_bytes, None)
     is_edited = bool(changes.missing or changes.edited)
@@ -108,9 +110,8 @@ def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealt
             f" To publish it as it is now, under a new link: `lanternfish share {argument}{flag}`, or"
             f" `lanternfish catalogue publish --keep{flag}` if your catalogue lists it."
         )
-    return ShareHealth(
-        manifest.total_bytes - sum(manifest.files[f].size for f in changes.file_indexes), notice
-    )
+    lost = frozenset(changes.file_indexes)
+    return ShareHealth(manifest.total_bytes - sum(manifest.files[f].size for f in lost), notice, lost)
 
 
 def _clauses(manifest: Manifest, changes: ChangedFiles) -> Iterator[str]:

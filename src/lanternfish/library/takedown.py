@@ -22,6 +22,7 @@ from lanternfish.library.records import (
     PublishedEdition,
     hashed_record_key,
 )
+from lanternfish.library.staying_copies import describe_staying_copies
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.store.selection import join_truncated
@@ -70,7 +71,10 @@ def note(load: Callable[[str], bytes | None], before: LibrarySnapshot, draft: Li
     known = edition.taken_down or ()
     new = sorted({link for link in stays if not stays[link]}.difference(known))
     draft.editions[SINGLE_ROW_KEY] = replace(
-        edition, taken_down=(*known, *new), takedown="unsigned" if new else edition.takedown
+        edition,
+        taken_down=(*known, *new),
+        takedown="unsigned" if new else edition.takedown,
+        copies=describe_staying_copies(load, draft, {*known, *new}),
     )
 
 
@@ -167,4 +171,5 @@ def describe_leaving(edition: PublishedEdition, links: Collection[str]) -> str:
     names += [
         f"the older edition {link}" for link in sorted({*links} - {one.link for one in edition.listings})
     ]
-    return f"Taken down, and to leave the mirrors: {join_truncated(names, MAX_NAMES_SHOWN)}."
+    leaving = f"Taken down, and to leave the mirrors: {join_truncated(names, MAX_NAMES_SHOWN)}."
+    return " ".join(filter(None, [leaving, edition.copies]))

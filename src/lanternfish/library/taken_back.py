@@ -1,15 +1,18 @@
 """Remembers the folders that were left out of the catalogue, and the links that were ended by name.
 
 They are recorded before the request is validated, so no refusal or failure makes the home forget them. A
-later request may name one again, which counts only if that request is signed. Nothing here performs I/O.
+later request may name one again, which counts only if that request is signed. Their collections are marked
+for good, so that their files return only on an answer, under whatever name. Nothing here performs I/O.
 """
 
 import contextlib
 import os
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.records import hashed_record_key
+from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.library.validation import absolute_path, normalise_share_link
 from lanternfish.runtime.errors import Refused
@@ -24,7 +27,8 @@ def stated_by(request: PublishCatalogueRequest, choices: LibrarySnapshot) -> lis
     for path in (*request.without, *request.left_out):
         with contextlib.suppress(Refused):
             unwanted.add(absolute_path(path))
-    roots = {one.root for one in choices.listings if one.path in unwanted or one.root in unwanted}
+    places = choices.unsigned_places() | {one.path: one.root for one in choices.listings}
+    roots = {root for path, root in places.items() if path in unwanted or root in unwanted}
     # A share of the folder must not go on serving what its mirrors have been told to stop.
     staying = {one.link for one in choices.listings if one.root not in roots}
     for root in sorted(roots - firmly(choices)):
@@ -52,6 +56,21 @@ def require_older_edition(link: str, choices: LibrarySnapshot) -> str:
 
 def record(draft: LibrarySnapshot, subjects: Collection[str]) -> None:
     draft.change_settings(taken_back=draft.current_settings.taken_back | dict.fromkeys(subjects, "firmly"))
+    for key in _paths_with(draft, subjects):
+        draft.paths[key] = replace(draft.paths[key], has_been_taken_down=True)
+
+
+def paths_with_takedowns(choices: LibrarySnapshot) -> list[SharedPathRecord]:
+    """Returns the collections that have ever been left out, or have had a link ended."""
+    unmarked = _paths_with(choices, {*choices.current_settings.taken_back, *left_out_paths(choices)})
+    return [path for key, path in choices.paths.items() if path.has_been_taken_down or key in unmarked]
+
+
+def _paths_with(choices: LibrarySnapshot, subjects: Collection[str]) -> set[str]:
+    """Returns the keys of the paths that are among these real paths, or have issued one of these links."""
+    keys = {*map(hashed_record_key, subjects)}
+    paths = choices.paths.items() if keys else ()
+    return {key for key, path in paths if key in keys or not keys.isdisjoint(path.past_links)}
 
 
 def note_named_again(draft: LibrarySnapshot, named: Collection[str]) -> None:

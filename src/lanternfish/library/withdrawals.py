@@ -25,6 +25,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.path_table import components
 from lanternfish.library.records import SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
+from lanternfish.library.taken_back import paths_with_takedowns
 from lanternfish.store import (
     LOCAL_DISK,
     EntryKind,
@@ -144,6 +145,24 @@ def names_given_out(database: Database, choices: LibrarySnapshot, root: str) -> 
     """Returns the files that a folder has given out and not withdrawn, even those that have gone since."""
     path = choices.record_at(root)
     return {parts_of(name) for name, _ in _load_given_out(database, path) if name}
+
+
+def files_taken_down(database: Database, choices: LibrarySnapshot) -> dict[str | None, GivenOut]:
+    """Returns all that each collection which has had a takedown has ever given out, by its real path."""
+    return {path.root: _load_given_out(database, path) for path in paths_with_takedowns(choices)}
+
+
+def contents_ended_with(
+    database: Database, choices: LibrarySnapshot, links: Collection[str]
+) -> set[ContentId]:
+    """Returns the content that these older editions have, and their collections' present ones lack."""
+    found, keys = set[ContentId](), {*map(hashed_record_key, links)}
+    for listing in choices.listings:
+        path, document = choices.record_at(listing.root), choices.document_of_listing(listing)
+        if listing.link not in links and not keys.isdisjoint(path.past_links):
+            present = _entries(database.file_hashes_of_link(document)) if document else set()
+            found |= {one for _, one in _load_given_out(database, path)} - {one for _, one in present}
+    return found
 
 
 def excludes_only_what_has_gone(

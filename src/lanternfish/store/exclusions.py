@@ -43,11 +43,13 @@ def resolve_exclusions(
         is_new = not remembered or all(
             {*patterns}.isdisjoint(remembered[root]) for root, patterns in interpretations.items()
         )
-        if pattern and len(roots) > 1:
-            _refuse_whole_root(roots, pattern, cwd)
-        for root in unnamed:
-            if _covers(root, pattern, _cwd_for_unnamed(pattern, cwd)):
-                _refuse_whole_root([root], pattern, cwd)
+        if whole := matches_a_whole_path(roots, unnamed, pattern, cwd, follows_links=True):
+            raise StoreError(
+                f"The exclusion '{shown(pattern)}' matches all of {shown(whole)}, "
+                + ("so it was not added." if is_new else "which would still be shared.")
+                + " To keep that private, take it off the list of paths to share. To leave out something"
+                " inside a folder, give its whole path."
+            )
         matches = (
             _matches(root, patterns) or any(map(_rules(patterns).excludes, given_out(root)))
             for root, patterns in interpretations.items()
@@ -61,6 +63,26 @@ def resolve_exclusions(
         for root, patterns in interpretations.items():
             resolved.setdefault(root, []).extend(patterns)
     return {root: tuple(dict.fromkeys(patterns)) for root, patterns in resolved.items()}
+
+
+def matches_a_whole_path(
+    roots: Sequence[Path],
+    unnamed: Sequence[Path],
+    pattern: str,
+    cwd: Path | None,
+    *,
+    follows_links: bool = False,
+) -> Path | None:
+    """Returns a path to share that a pattern matches entirely. That is a mistake, since it would go out."""
+
+    def covers(root: Path, start: Path | None) -> bool:
+        spellings = _spellings(pattern, start, follows_links=follows_links)
+        return any(() in _remainders(path.parts, root.parts) for path in spellings)
+
+    for root in roots if pattern and len(roots) > 1 else ():
+        if _rules([pattern]).excludes(to_manifest_names([root.name])) or covers(root, cwd):
+            return root
+    return next((root for root in unnamed if covers(root, _cwd_for_unnamed(pattern, cwd))), None)
 
 
 def interpret_without_reading(
@@ -135,7 +157,7 @@ def _remainders(pattern: PathComponents, names: PathComponents) -> list[PathComp
     return [pattern[at:] for at in sorted(places)]
 
 
-def _spellings(pattern: str, cwd: Path | None) -> list[Path]:
+def _spellings(pattern: str, cwd: Path | None, *, follows_links: bool = True) -> list[Path]:
     """The absolute path that a pattern names, with and without its folders' symbolic links followed."""
     if not pattern or "\0" in pattern:
         return []
@@ -144,27 +166,12 @@ def _spellings(pattern: str, cwd: Path | None) -> list[Path]:
         path = cwd / path
     if not path.is_absolute():
         return []
-    return [Path(os.path.normpath(path)), Path(os.path.normpath(LOCAL_DISK.resolve(path.parent) / path.name))]
+    followed = [LOCAL_DISK.resolve(path.parent) / path.name] if follows_links else []
+    return [Path(os.path.normpath(one)) for one in (path, *followed)]
 
 
 def _fits(name: str, pattern: str) -> bool:
     return name == pattern or any(fnmatchcase(name, one) for one in (pattern, pattern.replace("[^", "[!")))
-
-
-def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) -> None:
-    """Refuses a pattern that matches an entire shared path, because that path would still be shared."""
-    for root in roots:
-        by_name = FileSelectionRules(exclude=(pattern,)).excludes(to_manifest_names([root.name]))
-        if by_name or _covers(root, pattern, cwd):
-            raise StoreError(
-                f"The exclusion '{shown(pattern)}' matches all of {shown(root)}, so it was not added."
-                " To keep that private, take it off the list of paths to share. To leave out something"
-                " inside a folder, give its whole path."
-            )
-
-
-def _covers(root: Path, pattern: str, cwd: Path | None) -> bool:
-    return any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))
 
 
 def _matches(root: Path, patterns: Sequence[str]) -> bool:

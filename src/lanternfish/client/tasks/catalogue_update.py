@@ -41,6 +41,7 @@ async def update_catalogues(
     *,
     purpose: FetchPurpose,
     makes_do: bool = True,
+    is_for_visitors: bool = False,
 ) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
 
@@ -49,7 +50,9 @@ async def update_catalogues(
     With `makes_do`, it gives up sooner on a stalled edition if the home has an older one.
     """
     host, library = one_shot.host, one_shot.client.library
-    if purpose == "update":
+    edition = library.database.choices.published_edition
+    # A gateway that offers the home's own catalogue must follow it, if another computer has taken it over.
+    if purpose == "update" and not (is_for_visitors and edition and edition.public):
         for own in [*filter(partial(holds_own_edition, library.database.choices), links)]:
             one_shot.emit_event(NodeNotice({"event": "warning", "message": OWN_CATALOGUE_NOTICE}))
             links = [link for link in links if link != own]

@@ -30,6 +30,42 @@ const split = (text, separator) => text.split(separator).map((part) => part.trim
 const store = (path, { exclude = [], hidden }) =>
   (exclude.length > 0 || hidden === false) && call("exclude", { path, exclude, hidden: hidden === false ? false : null });
 
+// Says how far the home's takedown has got, whether or not anything is publishing.
+function TakedownNotice() {
+  const { result: takedown } = useQuery("takedown");
+  return takedown && html`<${Notice} bad=${!takedown.announced}><p id="takedown" role="status" dir="auto">${takedown.message}</p><//>`;
+}
+
+// Offers a takedown while the editor cannot, as when an edition is being read. It needs no preview of the edition.
+function Takedowns() {
+  const { result: paths } = useQuery("published_paths");
+  const [dialog, setDialog] = useState(null);
+  const [words, setWords] = useState("");
+  const { act, errorMessage } = useAction();
+  if (!paths?.length) return null;
+  const collections = paths.map((path) => ({ path, name: path.split(/[\\/]/).pop(), about: {} }));
+  function row(one) {
+    const { path, name } = one;
+    const review = () => setDialog(html`<${ReviewDialog} collection=${one} onSave=${(rules) => store(path, rules)} onClose=${() => setDialog(null)} />`);
+    return html`
+      <li key=${path} class="actions">
+        <bdi class="grow">${path}</bdi>
+        <button aria-label=${t("publish.reviewNamed", { name })} onClick=${review}>${t("publish.review")}</button>
+        <button aria-label=${t("publish.takeDownNamed", { name })} onClick=${act(() => call("exclude", { path, whole: true }))}>${t("publish.takeDown")}</button>
+      </li>`;
+  }
+  return html`
+    <section class="panel stack" aria-labelledby="takedowns">
+      <h2 id="takedowns">${t("publish.takedowns")}</h2>
+      ${errorMessage}
+      ${paths.length > ROWS_PER_PAGE && html`
+        <input type="search" value=${words} aria-label=${t("publish.search")} placeholder=${t("publish.search")}
+          autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => setWords(target.value)} />`}
+      <${Rows} collections=${withWords(collections, words)} row=${row} />
+    </section>
+    ${dialog}`;
+}
+
 export function PublishPage() {
   const { result: key } = useQuery("key");
   const { result: own } = useQuery("list", { kind: "publish" });
@@ -44,8 +80,9 @@ export function PublishPage() {
       <${Status} transfer=${publication}>
         <button onClick=${() => open({ page: "collection", id: publication.id })}>${t("care.title")}</button>
       <//>`}
+    ${!publication && key?.has_edition && html`<${TakedownNotice} />`}
     ${key && html`<${Key} ...${key} />`}
-    ${publication?.state !== "reading" && html`<${Edition} publication=${publication} hasEdition=${Boolean(key?.has_edition)}
+    ${publication?.state === "reading" ? html`<${Takedowns} />` : html`<${Edition} publication=${publication} hasEdition=${Boolean(key?.has_edition)}
       needsBackup=${!key || (key.needs_backup && !key.has_edition)} backsUp=${backsUp} setBacksUp=${setBacksUp} />`}`;
 }
 
@@ -147,6 +184,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
     return { ...rest, descriptions: listed(descriptions), described_files: listed(described_files), choices: listed(choices), lasting_names: listed(lasting_names) };
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
+  const { result: takedown } = useQuery(hasEdition && "takedown");
   const [moves, setMoves] = useState(0);
   const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: `${publication?.state} ${moves}` });
   const { result: usage } = useQuery(hasEdition && "usage", {}, { every: null, version: moves });
@@ -209,7 +247,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
   // is not published unseen. The daemon refuses it if another edition has been signed since the preview.
   async function publish() {
     // The preview also removes a collection that has nothing left since its takedown.
-    const isEmptied = ({ path, status }) => status === "removed" && publication?.takedown?.collections.includes(path);
+    const isEmptied = ({ path, status }) => status === "removed" && takedown?.collections.includes(path);
     const without = [...(draft.without ?? []), ...collections.filter(isEmptied).map(({ path }) => path)];
     const { descriptions, described_files, choices, lasting_names } = request({ without });
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
@@ -232,7 +270,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
   function row(one) {
     const { path, name, status, about, trouble } = one;
     const used = usage?.[path];
-    const isDown = publication?.takedown?.collections.includes(path);
+    const isDown = takedown?.collections.includes(path);
     const button = (verb, onClick) => html`
       <button aria-label=${t(`publish.${verb}Named`, { name })} onClick=${onClick}>${t(`publish.${verb}`)}</button>`;
     const describe = () => setDialog(html`
@@ -264,6 +302,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
             <p class="grow error">${t("publish.linkEnds", { name: former })}</p>
             ${button("keepLink", act(() => change(citing(path, former))))}
           </div>`}
+        ${one.is_taken_down && !one.withdrawn && html`<p class="error">${t("publish.isDown")}</p>`}
         ${one.withdrawn > 0 && html`<p class="error">${t("publish.withdrawn", { count: one.withdrawn })}</p>`}
         ${trouble && html`<p class="error">${one.bad_names ? t("publish.badNames") : trouble}</p>`}
       </li>`;
@@ -317,6 +356,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
         </div>
       </form>
     </section>
+    ${(isBegun ? error : publication) && html`<${Takedowns} />`}
     ${dialog}`;
 }
 
@@ -480,7 +520,7 @@ function Share({ path, openly, question }) {
   const isUnsaved = preview?.is_given_out && !busy &&
     (rules.exclude.some((one) => ![...stored, ...saved.exclude].includes(one)) || (rules.hidden === false && saved.hidden !== false));
   const hasSaved = saved.exclude.length > 0 || saved.hidden === false;
-  const takedown = useQuery(hasSaved && "list", { kind: "publish" }).result?.transfers[0]?.takedown;
+  const takedown = useQuery(hasSaved && "takedown").result;
   const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm, unattended: false })).id });
   return html`
     <section class="panel stack">
