@@ -171,6 +171,7 @@ If you read only a few entries, read these five:
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Consent](consent.md) | Which changes may a script publish, and when may a home sign unasked? |
 | [A restriction stands by itself](restrictions.md) | What does a refused request keep, and what keeps a collection that has left from returning unasked? |
+| [Finishing takedowns](finishing-takedowns.md) | Who announces a takedown while nothing is publishing, when is it done, and what goes dark if its edition never arrives? |
 | [Takedowns](takedowns.md) | How does an exclusion reach every mirror in one step, and how does a reader who seeds tell it from a correction? |
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
 | [Files in doubt](files-in-doubt.md) | Who says whether a file's changed bytes are damage or an edit, and which files stay at home? |

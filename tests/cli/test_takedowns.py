@@ -7,8 +7,10 @@ from playwright.sync_api import expect
 
 from lanternfish.api import Lanternfish
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from tests.cli.browser import click, page, visit  # noqa: F401
+from tests.cli.conftest import wait_for
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -49,14 +51,61 @@ def test_a_refused_command_waits_until_its_takedown_has_been_announced(
     assert listed(reader, catalogue).keys() == {"maps"}
 
 
-def test_a_command_says_that_mirrors_have_not_been_told_while_nothing_publishes(archivist, folders):
+def mirrored_publication(archivist, reader, folders):
+    """Returns a publishing command and its mirror, once the one has heard from the other."""
     publisher = archivist.start(*PUBLISH, *folders)
-    publisher.wait_for("published")
+    words = (
+        "catalogue",
+        "mirror",
+        publisher.wait_for("published")["link"],
+        "--to",
+        reader.folder / "copies",
+        "--public",
+    )
+    (mirror := reader.start(*words)).wait_for("mirrored")
+    database = Library(Home(archivist.home)).database
+    wait_for(lambda: database.read_snapshot().has_mirrors)
+    return publisher, mirror, words
+
+
+def test_a_refused_command_announces_its_takedown_until_the_mirror_has_it(archivist, reader, folders):
+    publisher, mirror, words = mirrored_publication(archivist, reader, folders)
     publisher.terminate()
-    for _ in range(2):
-        done = archivist.run(*PUBLISH, "--keep", "--exclude", folders[0] / "a", f"{folders[1]}-typo")
-        assert done.returncode and "voices" in done.stderr
-        assert "Mirrors have not been told, since nothing in this home is publishing" in done.stderr
+    mirror.terminate()
+    command = archivist.start(*PUBLISH, "--keep", "--exclude", folders[0] / "a", f"{folders[1]}-typo")
+    database = Library(Home(archivist.home)).database
+    wait_for(lambda: database.read_snapshot().published_edition.takedown == "announced")
+    assert command.process.poll() is None
+    reader.start(*words)
+    assert command.wait_for("takedown")["held"] and command.process.wait(60)
+    assert listed(reader, words[2]).keys() == {"maps"}
+
+
+def test_a_publication_that_is_stopped_before_a_mirror_has_its_takedown_fails(archivist, reader, folders):
+    publisher, mirror, _ = mirrored_publication(archivist, reader, folders)
+    publisher.terminate()
+    mirror.terminate()
+    assert publisher.process.returncode == 0
+    publisher = archivist.start(*PUBLISH, "--keep", "--exclude", folders[0] / "a")
+    publisher.wait_for("published")
+    publisher.process.terminate()
+    assert publisher.process.wait(60) == 1
+
+
+def test_the_page_announces_a_takedown_after_the_publication_was_removed(page, archivist, reader, folders):
+    visit(page, archivist)
+    catalogue = archivist.ask(*PUBLISH, *folders)["link"]
+    daemon = DaemonClient(Home(archivist.home))
+    daemon.change("name_mirror", name="abcd-" * 5 + "abcd")
+    daemon.change("remove", id=archivist.transfer(kind="publish")["id"])
+    click(page, "Publish")
+    page.locator("summary").filter(has_text="nchanged").click()
+    click(page, "Leave out voices")
+    click(page, "Take down voices now")
+    expect(page.locator("#takedown")).to_contain_text(f"{ANNOUNCED} No mirror has it yet", timeout=60_000)
+    assert listed(reader, catalogue).keys() == {"maps"}
+    click(page, "Put back voices")
+    expect(page.get_by_text("stays down until you publish")).to_be_visible()
 
 
 def test_get_with_seed_ends_at_a_takedown_and_says_why(archivist, reader, folders):

@@ -1,5 +1,6 @@
 """Mirrors and gateways serve nothing while they may have missed a takedown, and say so."""
 
+import contextlib
 import os
 from dataclasses import replace
 from random import Random
@@ -11,13 +12,21 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.archive.publisher import sign_edition
 from lanternfish.archive.signer import CatalogueSigner
+from lanternfish.client import edition_watch
+from lanternfish.client.events import WaitingEvent
 from lanternfish.client.tasks.announcing import CataloguePointerAnnouncer, look_up_catalogue_pointer
 from lanternfish.client.tasks.catalogue_update import INCOMPLETE_ANSWER_MESSAGE
-from lanternfish.daemon import edition_watch
 from lanternfish.daemon.reading_room import CatalogueIsDark, NotOffered, ReadingRoom
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
+from lanternfish.library.editions import sign_takedown
+from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.keys import load_or_create_signer
+from lanternfish.library.library import Library
+from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.manifest import ShareUri
+from lanternfish.manifest.citation import ListedCollection
+from lanternfish.rendezvous import DESCRIPTOR_SIZE
 from lanternfish.rendezvous.client.lookup import _RingReader
 from lanternfish.runtime import Home, Refused
 from lanternfish.wire import Malformed
@@ -129,6 +138,56 @@ def test_nobody_else_can_change_the_edition_that_a_pointer_names_as_the_last_cha
             SignedEditionPointer.decode(signer.uri, forged.encode())
 
 
+@pytest.mark.parametrize("role", ["mirror", "restarted mirror", "reader"])
+def test_a_takedown_whose_edition_never_arrives_darkens_only_what_it_took_down(scene, role):
+    holder, owner = scene.holder, scene.owner
+    if role == "reader":
+        holder.stream("update_catalogues", links=[scene.catalogue])
+        for link in scene.letters, scene.maps:
+            holder.do("get", link=link, to=str(holder.folder), seed=True)
+    else:
+        scene.mirror()
+    owner.kill()
+    library = Library(Home(owner.home))
+    withdraw_before_reading(
+        library.database, [PublishCatalogueRequest(without=[str(owner.folder / "letters")])]
+    )
+    sign_takedown(library, unix_time_of_version(scene.first.version) + 1)
+    uri = CatalogueUri.parse(scene.catalogue)
+    scene.announce(SignedEditionPointer.decode(uri, library.database.choices.published_edition.pointer))
+    if role == "restarted mirror":
+        holder.start()
+    for pause in 45, 200:  # By the second time, a mirror has stopped announcing what is dark.
+        scene.sim.run(pause)
+        assert scene.is_served(scene.maps) and not scene.is_served(scene.letters)
+
+
+@pytest.mark.parametrize("has_deed", [False, True])
+def test_a_pointer_names_the_links_that_have_changed_since_the_editions_before_it(has_deed):
+    def sign(last, **terms):
+        pointer = sign_edition(signer, b"%d" % (last.version if last else 0), last, 100, **terms)
+        assert len(pointer.encode()) == DESCRIPTOR_SIZE
+        return SignedEditionPointer.decode(signer.uri, pointer.encode())
+
+    def spared(pointer, held):
+        return [pointer.spares(held.version, one) for one in links[:3]]
+
+    signer = CatalogueSigner.from_master_key(bytes(32))
+    if has_deed:
+        signer = CatalogueSigner.certify_working_key(signer.secret, b"w" * 32, 0, 6000)
+    links = [ShareUri.for_manifest(b"%d" % number) for number in range(20)]
+    third = sign(second := sign(first := sign(None), changed=[str(links[0])]), only_adds=True)
+    assert spared(third, first) == [False, True, True] and all(spared(third, second))
+    fourth = sign(third, changed=[str(links[1])])
+    assert spared(fourth, first) == [False, False, True]
+    crowded = sign(fourth, changed=[*map(str, links[3:])])
+    assert not any(spared(crowded, third)) and any(spared(crowded, fourth))
+    assert not any(spared(sign(fourth), fourth))
+    for changed in None, fourth.changed._replace(bits=1), fourth.changed._replace(base=first.version - 1):
+        with pytest.raises(Malformed):
+            SignedEditionPointer.decode(signer.uri, replace(fourth, changed=changed).encode())
+
+
 def test_an_addition_does_not_hide_the_takedown_before_it(scene):
     scene.mirror()
     scene.owner.kill()
@@ -202,6 +261,8 @@ def test_a_mirror_names_what_it_has_stopped_serving(scene, is_restarted):
 @pytest.mark.parametrize("only_adds", [False, True])
 def test_only_an_edition_that_may_have_withdrawn_something_darkens_a_gateway(scene, only_adds):
     scene.gateway()
+    seeder = scene.newcomer()  # The publisher stops when it hears of an edition that it did not sign.
+    seeder.do("get", link=scene.letters, to=str(seeder.folder), seed=True)
     scene.announce(scene.sign(only_adds=only_adds))
     scene.sim.run(2)
     assert bool(scene.offered()) == only_adds
@@ -269,6 +330,85 @@ def test_an_update_says_so_if_most_of_the_ring_relays_stay_silent(scene):
     ):
         events = reader.stream("update_catalogues", links=[scene.catalogue])
     assert [one["message"] for one in events if one["event"] == "outdated"] == [INCOMPLETE_ANSWER_MESSAGE]
+
+
+@pytest.mark.parametrize("role", ["mirror", "gateway", "publisher"])
+def test_nothing_is_served_or_signed_on_the_word_of_less_than_a_quorum(scene, role):
+    def works() -> bool:
+        if role == "publisher":
+            return scene.owner.client.choices.published_edition.number > 1
+        return scene.is_served(scene.letters) if role == "mirror" else bool(scene.offered())
+
+    reader, uri = scene.holder, CatalogueUri.parse(scene.catalogue)
+    scene.mirror() if role == "mirror" else scene.gateway()
+    lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, no_op_callback)
+    silent = {relay.id for relay in lookup._replicas_and_reserves(lookup._topic(scene.sim.now))[2:]}
+    lookup.close(scene.sim.now)
+    read = _RingReader._read
+    with mock.patch.object(
+        _RingReader, "_read", lambda one, page, now: read(one, b"" if one.relay_id in silent else page, now)
+    ):
+        scene.owner.call("publish", keep=True) if role == "publisher" else scene.owner.kill()
+        reader.start()
+        scene.room = ReadingRoom(reader.api, reader.client)
+        scene.sim.run(120)
+        assert not works()
+    scene.sim.run(90)
+    assert works()
+
+
+def test_a_gateway_at_its_monthly_limit_offers_what_it_holds_and_hears_of_takedowns(scene):
+    scene.mirror()
+    scene.gateway()
+    limit = WaitingEvent("monthly limit", "it is reached", None)
+    scene.holder.client.set_network_suspended(limit, scene.sim.now, has_reserve=True)
+    scene.sim.run(200)
+    assert scene.holder.run(scene.room.fetch_manifest(scene.maps)).name == "maps"
+    scene.owner.call("exclude", path=str(scene.owner.folder / "letters"), whole=True)
+    scene.sim.run(45)
+    assert scene.offered() == {"maps"}
+    scene.holder.client.set_network_suspended(limit, scene.sim.now)
+    scene.sim.run(400)
+    assert not scene.offered() and "since it is reached" in str(scene.holder.events)
+
+
+@pytest.mark.parametrize("has_edition", [False, True])
+def test_a_gateway_calls_no_address_unknown_that_a_lacking_edition_may_list(scene, has_edition):
+    cited = str(ListedCollection(scene.first.key, "tapes"))
+    if has_edition:
+        scene.gateway()
+        with pytest.raises(NotOffered) as refusal:
+            scene.holder.run(scene.room.require_address(cited, 1))
+        assert type(refusal.value) is NotOffered
+    scene.owner.kill()
+    scene.announce(scene.sign(only_adds=True))
+    scene.holder.call("subscribe", link=scene.catalogue)
+    room = ReadingRoom(scene.holder.api, scene.holder.client)
+    scene.sim.run(20)
+    for address in [cited] + [scene.catalogue] * (not has_edition):
+        with pytest.raises(CatalogueIsDark):
+            scene.holder.run(room.require_address(address, 1))
+
+
+def test_a_gateway_whose_home_is_full_remembers_a_takedown(scene, monkeypatch):
+    scene.gateway()
+    library, reserve = scene.holder.client.library, scene.holder.client.library.using_reserve
+
+    @contextlib.contextmanager
+    def freeing_room():
+        with reserve():
+            scene.holder.full = False
+            yield
+            scene.holder.full = True
+
+    monkeypatch.setattr(library, "using_reserve", freeing_room)
+    scene.holder.full = True
+    scene.announce(pointer := scene.sign(only_adds=False))
+    scene.sim.run(20)
+    assert (
+        Library(Home(scene.holder.home)).database.read_snapshot().catalogues[scene.catalogue].newest
+        == pointer.encode()
+    )
 
 
 def test_catalogues_that_take_turns_at_a_gateway_need_no_whole_turn_to_be_offered(scene, monkeypatch):

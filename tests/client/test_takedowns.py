@@ -232,13 +232,14 @@ def seeding_follower(owner, reader, *paths):
 @pytest.mark.parametrize("corrects", [False, True])
 def test_a_follower_stops_seeding_when_it_hears_and_can_resume(owner, reader, voices, maps, corrects):
     catalogue, download = seeding_follower(owner, reader, voices, maps)
+    if corrects:  # The follower never sees the edition without the collection.
+        reader.kill()
     owner.call("exclude", path=voices, exclude=["*.csv"])
     announced(owner)
-    if corrects:  # The follower never sees the edition without the collection.
+    if corrects:
         owner.do("publish", keep=True)
-    reader.sim.run(900)
-    assert "names.csv" in served(reader)  # It does not poll.
-    listed(reader, catalogue)
+        reader.start()
+    reader.sim.run(45)
     assert not served(reader) and (reader.folder / "voices/interviews/names.csv").exists()
     assert [one["catalogue"] for one in reader.events if one["event"] == "taken_down"] == [catalogue]
     reader.call("unsubscribe", link=catalogue)

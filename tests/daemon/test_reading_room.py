@@ -293,7 +293,7 @@ def test_a_gateway_follows_a_correction_within_a_minute(owner, reader, before):
 
 
 def test_catalogues_beyond_the_limit_are_watched_in_turn(world, owner, reader, tmp_path, monkeypatch):
-    monkeypatch.setattr("lanternfish.daemon.edition_watch.MAX_WATCHED_CATALOGUES", 1)
+    monkeypatch.setattr("lanternfish.client.edition_watch.MAX_WATCHED_CATALOGUES", 1)
     other = SimulatedDaemon(world, tmp_path / "other")
     reader.stream("update_catalogues", links=[publish(other)[0]])
     room = follow(reader, publish(owner)[0])

@@ -25,7 +25,7 @@ WAYS_TO_PEERS = {
     "client/seeds.py": (2, "client/seeds.py"),
     "client/anthologies.py": (1, "client/seeds.py"),  # An anthology serves only its members' open seedings.
     "client/tasks/companions.py": (1, "client/tasks/mirror.py"),
-    "client/tasks/publish.py": (2, "client/tasks/publish.py"),
+    "client/tasks/own_edition.py": (2, "client/tasks/publish.py"),  # The courier asks it too.
     "client/tasks/desk.py": (1, "client/tasks/publish.py"),  # It has no content, and closes with its edition.
     "client/tasks/download.py": (1, "client/tasks/download.py"),
     "client/tasks/catalogue_mirror.py": (3, "client/tasks/mirror.py"),

@@ -12,6 +12,7 @@ from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
 from tests.model.restoring import Restoring
+from tests.model.returning import Returning
 from tests.model.sampling import Sampling
 from tests.model.sharing import Sharing
 from tests.model.visiting import Visiting
@@ -41,6 +42,7 @@ SCENES = {
         Checking,
         Visiting,
         Withdrawing,
+        Returning,
     )
 }
 

@@ -13,8 +13,8 @@ from tests.model.sharing import Sharing
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")  # by a killed daemon
 
 
-# That scene has five daemons, and lives through minutes of absence.
-MARKS = {"withdrawing": pytest.mark.timeout(1800)}
+# These scenes have five daemons, and one lives through minutes of absence.
+MARKS = dict.fromkeys(["withdrawing", "returning"], pytest.mark.timeout(1800))
 
 
 @pytest.mark.slow

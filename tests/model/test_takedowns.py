@@ -1,10 +1,11 @@
-"""The shortest runs of the scene `withdrawing` that reach each of its checks."""
+"""The shortest runs of the scenes `withdrawing` and `returning` that reach each of their checks."""
 
 from unittest.mock import call
 
 import pytest
 
 from tests.model.machine import play
+from tests.model.withdrawing import PRIVATE
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")  # by a killed daemon
 
@@ -65,3 +66,22 @@ RUNS |= {
 @pytest.mark.parametrize("name", RUNS)
 def test_a_takedown_reaches_every_copy_and_takes_nothing_else_down(name):
     play("withdrawing", *RUNS[name])
+
+
+ROUTES = {
+    "a dropped folder is renamed": call.drop_a_collection_and_rename_it(VOICES, is_asked=True, fault=None),
+    "an ended edition's file returns": call.end_an_edition_whose_file_comes_back(0, PRIVATE, fault=None),
+    "an edition is pending": call.exclude_a_file_while_its_edition_is_pending(),
+    "a mistaken pattern": call.give_a_pattern_that_matches_everything(),
+    "a highlight": call.exclude_a_file_that_is_also_a_highlight(0),
+    "a picture is deleted": call.a_published_picture_is_altered_by_hand("deleted"),
+    "a name is handed over": call.a_cleaned_copy_takes_over_a_seeded_collections_name(0),
+    "a follower is behind": call.the_follower_seeds_a_link_before_it_has_the_edition(),
+    "another computer": call.another_computer_takes_everything_down_for_a_while(),
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ROUTES)
+def test_nothing_that_was_withdrawn_goes_out_by_another_route(name):
+    play("returning", ROUTES[name])

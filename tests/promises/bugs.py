@@ -10,8 +10,8 @@ from typing import Any
 from unittest.mock import patch
 
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.edition_watch import EditionWatch
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
-from lanternfish.daemon.edition_watch import EditionWatch
 from lanternfish.directory import Side
 from lanternfish.directory.authority.voting import Voting
 from lanternfish.directory.client import PathSelector, guard_sample
@@ -180,7 +180,7 @@ def serves_without_asking() -> Patch:
     """Mirrors and gateways go on with the edition that they have, until another has arrived."""
     return together(
         patch.object(MirrorPermit, "darkness", None),
-        patch.object(EditionWatch, "why_dark", lambda watch, link: None),
+        patch.object(EditionWatch, "why_dark", lambda *_: None),
     )
 
 

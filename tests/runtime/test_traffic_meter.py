@@ -57,6 +57,16 @@ def test_both_directions_count_and_the_new_month_starts_afresh(metered):
     assert (meter.spent, meter.bytes_used_this_month, len(changes)) == (False, 0, 2)
 
 
+def test_a_gateway_keeps_a_tenth_of_its_limit_for_takedowns(metered):
+    meter, udp, turn, changes = metered(100)
+    meter.keeps_reserve, states = lambda: True, []
+    for second, datagrams in enumerate([89, 90, 99, 100], 1):
+        udp.sent_bytes = datagrams * DATAGRAM_BYTES
+        turn(second)
+        states.append((meter.spent, meter.is_in_reserve))
+    assert states == [(False, False), (True, True), (True, True), (True, False)] and len(changes) == 2
+
+
 def test_the_count_outlasts_a_restart_and_is_shared_between_processes(metered):
     first, first_udp, first_turn, _ = metered(100)
     second, second_udp, second_turn, _ = metered(100)

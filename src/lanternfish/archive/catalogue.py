@@ -181,8 +181,8 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             self, collections=tuple(reduced(one) for one in self.collections if one.link not in links)
         )
 
-    def only_adds_to(self, earlier: "Catalogue") -> bool:
-        """Whether everything that the earlier edition gives out or says of a collection is still here."""
+    def links_changed_since(self, earlier: "Catalogue") -> list[str]:
+        """Returns the links that an earlier edition gives out, and that are gone or described otherwise."""
         items = {item.link: item for item in self.collections}
 
         def is_kept(old: CatalogueEntry) -> bool:
@@ -192,12 +192,16 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
                 new
                 and (new.name, new.lasting_name) == (old.name, old.lasting_name)
                 and new.to_dublin_core() == old.to_dublin_core()
-                and {*old.links} <= {*new.links}
                 and (new.cover or not old.cover)
                 and old.described in (msgspec.UNSET, new.described)
             )
 
-        return all(map(is_kept, earlier.collections))
+        return [
+            link
+            for old in earlier.collections
+            for link in old.links
+            if not (is_kept(old) and link in items[old.link].links)
+        ]
 
     def changes_since(self, earlier: "Catalogue") -> EditionChanges:
         known = {(item.link, item.description, item.about, item.described) for item in earlier.collections}

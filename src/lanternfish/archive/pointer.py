@@ -2,8 +2,10 @@
 
 import base64
 import hashlib
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
+from typing import NamedTuple
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive_key, verify_signature
 from lanternfish.manifest import MAX_MANIFEST_BYTES, ShareUri
@@ -23,6 +25,11 @@ LARGE_CATALOGUE_COLLECTIONS = 32
 
 EDITION_VERSION_BYTES = 8
 KEY_CERTIFICATE_BYTES = KEY_SIZE + SIGNATURE_SIZE
+# A pointer's last bytes have a Bloom filter of the links that have been dropped or changed.
+REACH_BYTES, FILTER_BYTES, FILTER_HASHES = 5, 8, 3
+# The filter of the change before is kept too, while that leaves at most this many bits set. One link in
+# twenty then matches by chance.
+MAX_GATHERED_BITS = 24
 _CONTEXT = b"lanternfish catalogue"
 _STATED = EDITION_VERSION_BYTES + ShareUri.SIZE
 
@@ -103,6 +110,18 @@ class CatalogueUri:
         return ShareUri(derive_key(self.key, _CONTEXT + b" seeders"), 0)
 
 
+class ChangedLinks(NamedTuple):
+    """The links that may have been dropped or changed since any edition of version `base` or later."""
+
+    base: int
+    bits: int
+
+    @staticmethod
+    def bits_of(links: Iterable[ShareUri]) -> int:
+        chosen = {byte % (8 * FILTER_BYTES) for one in links for byte in one.info_hash[:FILTER_HASHES]}
+        return sum(1 << bit for bit in chosen)
+
+
 @dataclass(frozen=True, slots=True)
 class SignedEditionPointer:
     """A signed statement that a given edition is the newest version of a catalogue."""
@@ -113,15 +132,22 @@ class SignedEditionPointer:
     edition: ShareUri
     _signed: bytes = field(repr=False)
     last_change: int  # The version of the last edition that dropped or changed anything. It may be this one.
+    changed: ChangedLinks | None = None  # Without it, that edition may have dropped or changed anything.
 
     @classmethod
     def sign(
-        cls, secret: bytes, version: int, edition: ShareUri, last_change: int | None = None
+        cls,
+        secret: bytes,
+        version: int,
+        edition: ShareUri,
+        last_change: int | None = None,
+        changed: ChangedLinks | None = None,
     ) -> "SignedEditionPointer":
         last_change = version if last_change is None else last_change
         body = version.to_bytes(EDITION_VERSION_BYTES) + edition.encode()
-        signature = SigningKey(secret).sign(_CONTEXT + body + _encode_last_change(version, last_change))
-        return cls(CatalogueUri.from_secret_key(secret).key, version, edition, body + signature, last_change)
+        signature = SigningKey(secret).sign(_CONTEXT + body + _encode_changes(version, last_change, changed))
+        key = CatalogueUri.from_secret_key(secret).key
+        return cls(key, version, edition, body + signature, last_change, changed)
 
     @classmethod
     def decode(cls, uri: CatalogueUri, record: bytes) -> "SignedEditionPointer":
@@ -131,25 +157,51 @@ class SignedEditionPointer:
         signature = reader.take(SIGNATURE_SIZE)
         signer = uri.read_signing_key(key_generation_of_version(version), reader)
         signed = record[: len(record) - reader.remaining]
-        last_change = version - int.from_bytes(record[len(signed) :][:EDITION_VERSION_BYTES])
-        stated = record[:_STATED] + _encode_last_change(version, last_change)
+        rest = Reader(record[len(signed) :] + bytes(EDITION_VERSION_BYTES + REACH_BYTES + FILTER_BYTES))
+        last_change = version - rest.uint(EDITION_VERSION_BYTES)
+        reach, bits = rest.uint(REACH_BYTES), rest.uint(FILTER_BYTES)
+        changed = ChangedLinks(last_change - reach, bits) if bits else None
+        stated = record[:_STATED] + _encode_changes(version, last_change, changed)
         if not verify_signature(signer, _CONTEXT + stated, signature):
             raise Malformed("a pointer is not signed by the catalogue's key")
         is_in_range = last_change >= 0 and version <= MAX_EDITION_VERSION
         if not (is_in_range and 0 < edition.manifest_size <= MAX_MANIFEST_BYTES):
             raise Malformed("a pointer is out of range")
-        return cls(uri.key, version, edition, signed, last_change)
+        return cls(uri.key, version, edition, signed, last_change, changed)
 
     def only_adds_to(self, version: int) -> bool:
         """Whether all that the edition of this version lists is still listed, unchanged."""
         return self.last_change <= version
+
+    def names_changes_since(self, version: int) -> bool:
+        """Whether it says which links of the edition of this version may have been dropped or changed."""
+        return bool(self.changed and self.changed.base <= version)
+
+    def spares(self, version: int, link: ShareUri) -> bool:
+        """Whether a link that the edition of this version lists is certainly still listed, unchanged."""
+        if (
+            self.changed
+            and self.changed.base <= version
+            and ChangedLinks.bits_of([link]) & ~self.changed.bits
+        ):
+            return True
+        return self.only_adds_to(version)
+
+    def changes_after(self, links: Iterable[ShareUri]) -> ChangedLinks:
+        """Returns what the next pointer is to say, if its edition drops or changes these links."""
+        bits = ChangedLinks.bits_of(links)
+        if self.changed and (bits | self.changed.bits).bit_count() <= MAX_GATHERED_BITS:
+            return ChangedLinks(self.changed.base, bits | self.changed.bits)
+        return ChangedLinks(self.last_change, bits)
 
     def with_key_certificate(self, uri: CatalogueUri, deed: bytes) -> "SignedEditionPointer":
         """Attaches the deed, which certifies the working key, to a pointer that the working key signed.
 
         Raises `Malformed` unless the deed authorises that key.
         """
-        return self.decode(uri, self._signed + deed + _encode_last_change(self.version, self.last_change))
+        return self.decode(
+            uri, self._signed + deed + _encode_changes(self.version, self.last_change, self.changed)
+        )
 
     def has_key_certificate(self, deed: bytes) -> bool:
         """Whether the pointer was signed under this deed. The catalogue's own key has the empty one."""
@@ -162,13 +214,18 @@ class SignedEditionPointer:
 
     def encode(self) -> bytes:
         """Encodes the pointer, padded so that ring relays cannot tell it from a seeder's descriptor."""
-        last_change = _encode_last_change(self.version, self.last_change)
-        return (self._signed + last_change).ljust(DESCRIPTOR_SIZE, b"\0")
+        changes = _encode_changes(self.version, self.last_change, self.changed)
+        return (self._signed + changes).ljust(DESCRIPTOR_SIZE, b"\0")
 
 
-def _encode_last_change(version: int, last_change: int) -> bytes:
-    """An edition that is itself the last change signs no such field, and has zeros in its place."""
-    return (version - last_change).to_bytes(EDITION_VERSION_BYTES) if last_change < version else b""
+def _encode_changes(version: int, last_change: int, changed: ChangedLinks | None) -> bytes:
+    """Fields at the end that are zero are not signed."""
+    since = (version - last_change).to_bytes(EDITION_VERSION_BYTES)
+    if changed:
+        return (
+            since + (last_change - changed.base).to_bytes(REACH_BYTES) + changed.bits.to_bytes(FILTER_BYTES)
+        )
+    return since if last_change < version else b""
 
 
 def newest_of(*pointers: SignedEditionPointer | None) -> SignedEditionPointer | None:

@@ -1,9 +1,12 @@
 """Signs an edition of a catalogue, and serves its one file from memory."""
 
+from collections.abc import Collection
+
 from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES
 from lanternfish.archive.companions import Part, PartsSource
 from lanternfish.archive.pointer import SignedEditionPointer, key_generation_of_version
 from lanternfish.archive.signer import CatalogueSigner
+from lanternfish.manifest import ShareUri
 from lanternfish.store import StoreError
 
 
@@ -22,11 +25,12 @@ def sign_edition(
     unix_time: float,
     *,
     only_adds: bool = False,
+    changed: Collection[str] = (),
 ) -> SignedEditionPointer:
     """Signs and returns a pointer to this edition, or returns `last` if the edition is unchanged.
 
     `only_adds` says that it lists, unchanged, everything in the edition that `last` names. Mirrors then go
-    on serving while they fetch it.
+    on serving while they fetch it. Otherwise `changed` may have all the links of which that is not true.
     """
     if len(document) > MAX_CATALOGUE_BYTES:
         raise StoreError(
@@ -49,5 +53,8 @@ def sign_edition(
             " by running `lanternfish catalogue rekey`"
         )
     # Mirrors may hold a thief's edition, which a new key must take down.
-    last_change = last.last_change if last and only_adds and is_same_generation else version
-    return signer.sign_pointer(version, edition, last_change)
+    if not (last and is_same_generation and (only_adds or changed)):
+        return signer.sign_pointer(version, edition)
+    if only_adds:
+        return signer.sign_pointer(version, edition, last.last_change, last.changed)
+    return signer.sign_pointer(version, edition, version, last.changes_after(map(ShareUri.parse, changed)))

@@ -13,6 +13,7 @@ from lanternfish.archive.pointer import (
     MAX_EDITION_VERSION,
     VERSION_TIMESTAMP_BITS,
     CatalogueUri,
+    ChangedLinks,
     SignedEditionPointer,
     key_certificate_bytes_to_sign,
     voucher_bytes_to_sign,
@@ -76,7 +77,11 @@ class CatalogueSigner:
         return SigningKey(self.secret).sign(voucher_bytes_to_sign(collection, seeder_key))
 
     def sign_pointer(
-        self, version: int, edition: ShareUri, last_change: int | None = None
+        self,
+        version: int,
+        edition: ShareUri,
+        last_change: int | None = None,
+        changed: ChangedLinks | None = None,
     ) -> SignedEditionPointer:
-        pointer = SignedEditionPointer.sign(self.secret, version, edition, last_change)
+        pointer = SignedEditionPointer.sign(self.secret, version, edition, last_change, changed)
         return pointer.with_key_certificate(self.uri, self.deed)

@@ -153,10 +153,12 @@ def withdrawing_first(
     code = os.urandom(8).hex()
     withdrawn: list[str] = []
     try:
+        if requests:
+            with errors_as_refusals():
+                report = TakedownReport(common, library, is_restricting=is_excluding)
+            click.get_current_context().call_on_close(report.conclude)
         if is_excluding:
             with errors_as_refusals():
-                report = TakedownReport(common, library)
-                click.get_current_context().call_on_close(report.conclude)
                 withdrawn += withdraw_before_reading(library.database, requests, Path.cwd(), code)
                 report.name_what_leaves()
                 for request in requests:

@@ -217,7 +217,7 @@ class MirrorAnthology:
         """Returns the options for `UserNode.start_download`, for a collection that the edition lists."""
         delay_s = self._user.host.random.uniform(0, PREFETCHED_ANNOUNCEMENT_SPREAD_S) if whole else 0
         listing = Listing(self._topic, delay_s, is_mirrored=True)
-        return {"listing": listing, "may_serve": self._may_serve, "in_memory": whole}
+        return {"listing": listing, "in_memory": whole}
 
     def serve(self, seeding: Seeding | None, now: float) -> None:
         if seeding:

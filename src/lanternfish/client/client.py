@@ -16,6 +16,7 @@ from operator import attrgetter
 from typing import Any, TypeVar, cast
 
 from lanternfish.client.agenda import Agenda
+from lanternfish.client.courier import TakedownCourier
 from lanternfish.client.download_order import DownloadOrder
 from lanternfish.client.events import Event, ShareAnnounced, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.ledgers import begin_reading_ledgers
@@ -26,6 +27,7 @@ from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.seeds import SeedManager
 from lanternfish.client.shared_node import Needs, SharedNode
 from lanternfish.client.silent_disks import report_silent_disks
+from lanternfish.client.source_watch import SourceWatch
 from lanternfish.client.submissions import store_change, store_requests
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
 from lanternfish.client.task_table import TaskTable
@@ -109,6 +111,8 @@ class Client:
         self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = SeedManager(self)
         self.newer_editions = NewerEditionWatcher(self)
+        self.courier, self.sources = TakedownCourier(self, self.node.couriers), SourceWatch(self)
+        self.why_not_seeded = self.sources.why_dark
         self.listeners: list[EventListener] = []
         # Notified after every event, and whenever any task's state may have changed.
         self.news = ConditionVariable(host, self.node.news)
@@ -117,6 +121,7 @@ class Client:
         self.on_failure: Callable[[Exception], object] = host.on_failed_service  # Of a reconciliation.
         self._closed = False
         self.reason_to_suspend: WaitingEvent | None = None
+        self._has_reserve = False
         self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
         self._waits = Waits(self.repairing)
         self._table = TaskTable(self, self._waits.forget)
@@ -134,6 +139,8 @@ class Client:
             self.permit.keep_renewed,
             partial(report_silent_disks, self, self.node.clients),
             self.newer_editions.run,
+            self.courier.run,
+            self.sources.run,
         )
         self._watchers = [*map(host.supervise, services)]
 
@@ -169,7 +176,7 @@ class Client:
     def user_node(self) -> UserNode:
         if self._user is None:
             raise Refused(
-                f"This request needs a network, but {(self._suspension or WAITING_FOR_NETWORK).cause}."
+                f"This request needs a network, but {(self.suspension or WAITING_FOR_NETWORK).cause}."
             )
         return self._user
 
@@ -191,6 +198,8 @@ class Client:
             self, wanted, self._table.by_subject, self._publications, on_stored_too_late
         )
         self.go_online()
+        if any(isinstance(one, requests.ShareRequest) for one in wanted):
+            self.courier.engage()
         return self._retry_transfers(*rounds)
 
     async def change_transfer(self, request: requests.TransferChange) -> tuple[TransferTask, int]:
@@ -352,19 +361,22 @@ class Client:
 
     # Reconciliation of the running tasks with the stored choices.
 
-    def set_network_suspended(self, reason: WaitingEvent | None, now: float) -> None:
+    def set_network_suspended(
+        self, reason: WaitingEvent | None, now: float, *, has_reserve: bool = False
+    ) -> None:
         """Stops all use of the network for the given reason, or resumes it if `reason` is None.
 
-        One-shot tasks that need the network fail while the client is suspended.
+        One-shot tasks that need the network fail meanwhile. With `has_reserve`, a gateway still hears of
+        takedowns, and so may go on offering what it holds.
         """
-        self.reason_to_suspend = reason
+        self.reason_to_suspend, self._has_reserve = reason, has_reserve
         self._waits.suspended_at = now
         if reason:
             self.host.report("waiting", **reason.summary_fields())
         self._timer.set_no_later_than(now)
 
     @property
-    def _suspension(self) -> WaitingEvent | None:
+    def suspension(self) -> WaitingEvent | None:
         if self.is_unconfirmed:
             return WAITING_FOR_CONFIRMATION
         return self.reason_to_suspend if self._user else WAITING_FOR_NETWORK
@@ -381,13 +393,13 @@ class Client:
         if self._closed:
             return
         self._start_node_if_allowed(now)
-        self.seeds.reconcile_seeds({} if self._suspension else self.choices.links_to_serve, now)
-        if is_held_up := self._suspension or self.repairing:
+        self.seeds.reconcile_seeds({} if self.suspension else self.choices.links_to_serve, now)
+        if is_held_up := self.suspension or self.repairing:
             self.agenda.reconsider_all()
         due = self.agenda.due(self.transfers.values())
         transfers = [task for task in due if is_held_up or not task.is_settled()]
         ready = [task for task in transfers if not (task.failure or task.is_finished)]
-        ready = [task for task in ready if not self._waits.obstacle(task, self._suspension, now)]
+        ready = [task for task in ready if not self._waits.obstacle(task, self.suspension, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
         being_replaced, queued, fetching_count = self._order.arrange(downloads, now)
         self._reconcile_delay = fetching_count // 100 * RECONCILE_DELAY_PER_100_DOWNLOADS_S
@@ -402,13 +414,17 @@ class Client:
         }
         stages: dict[Task, str] = dict.fromkeys(being_replaced, "update")
         earlier_stages = self._waits.reconsider(due, stages | dict.fromkeys(queued, "queue"))
+        may_listen = self._has_reserve and self.has_visitors and self.suspension is self.reason_to_suspend
         for task in *transfers, *self.one_shot_tasks.values():
             if task in wanted and not task.is_running:
                 task.start()
             elif task.is_running and task not in wanted:
                 task.stop(now)
-            if self._suspension and isinstance(task, OneShotTask) and task.side:
-                task.interrupt(f"Stopped, since {self._suspension.cause}")
+            is_online = (
+                isinstance(task, OneShotTask) and task.side and not (may_listen and task.follows_takedowns)
+            )
+            if self.suspension and is_online:
+                task.interrupt(f"Stopped, since {self.suspension.cause}")
             self._waits.report(task, self.wait_reason(task, now), earlier_stages.get(task))
         for one in due:
             if (
@@ -423,13 +439,13 @@ class Client:
         if self._user:
             tasks = *transfers, *self.one_shot_tasks.values()
             fetches = any(task.is_running and task.needs_download_guards for task in tasks)
-            seeds = frozenset(filter(None, self.choices.active_visibilities))
-            needs = Needs(self.override_limits, seeds, fetches, fetching_count > 0, bool(self._suspension))
+            seeds = frozenset(filter(None, (*self.choices.active_visibilities, self.courier.visibility)))
+            needs = Needs(self.override_limits, seeds, fetches, fetching_count > 0, bool(self.suspension))
             self.node.declare(self, needs, now)
         self.news.notify()
 
     def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
-        return self._waits.reason(task, self._suspension, now)
+        return self._waits.reason(task, self.suspension, now)
 
     def stop(self, now: float) -> None:
         self._closed = True
@@ -498,7 +514,8 @@ class Client:
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
 
     def _must_follow_choices(self) -> bool:
-        return self.is_unconfirmed or self.has_visitors or self.choices.has_seeding_transfer
+        is_serving = self.has_visitors or self.choices.has_seeding_transfer or bool(self.courier.visibility)
+        return self.is_unconfirmed or is_serving
 
     def catch_up_with_library(self) -> None:
         """Reconciles the tasks and the gate, if any job has read or committed newer choices."""

@@ -1,7 +1,8 @@
 """Keeps track of the downloads that a followed catalogue has replaced or taken down.
 
 Only stored catalogues are consulted. If a stalled download made the node look its catalogues up, a seeder
-could stall it on purpose, and so learn which catalogues its reader follows.
+could stall it on purpose, and so learn which catalogues its reader follows. `source_watch.py` keeps those of
+seeded downloads up to date.
 """
 
 import contextlib

@@ -47,6 +47,7 @@ class SharedNode:
         self.on_limits: Callable[[float], object] = no_op_callback  # Called after they have changed.
         self.clients: list[TaskContext] = []
         self.news = ConditionVariable(host)  # Notified with the news of every client.
+        self.couriers: list[object] = []  # Those that are at work. See `courier.py`.
         self.checks = ChecksInHome(host)
         self.stored_limits = Limits()  # Those in the home's settings.
         self._permits: dict[object, SeedingPermit] = {}

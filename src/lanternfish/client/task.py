@@ -91,6 +91,9 @@ class TaskContext(Protocol):
     @property
     def one_shot_tasks(self) -> Mapping[str, "OneShotTask"]: ...
 
+    @property
+    def why_not_seeded(self) -> Callable[[Transfer], str | None]: ...
+
     def transfers_in_home(self) -> Iterator["TransferTask"]: ...
 
     def publications_in_home(self) -> list["TransferTask"]: ...
@@ -320,6 +323,7 @@ class OneShotTask(Task):
         # If True, an abandoned task stops downloading, and then logs that its repair has failed.
         self.finishes_if_abandoned = False
         self.is_committing = False
+        self.follows_takedowns = False  # If so, it may use the traffic that a gateway keeps for that.
         self._work = work
         self._done = False
 

@@ -18,7 +18,7 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.client import Client
 from lanternfish.client.one_shot_requests import coroutine_for_request
 from lanternfish.client.submissions import store_moves
-from lanternfish.client.task import OneShotTask, TransferTask
+from lanternfish.client.task import RESTRICTIONS_QUEUE, OneShotTask, TransferTask
 from lanternfish.daemon.followers import EventStream, OneShotStream
 from lanternfish.directory import Side
 from lanternfish.directory.client.path_selection import keys_of_spares
@@ -69,6 +69,8 @@ class AwaitTakedown(Request, tag="takedown", frozen=True):
     """An API request for the catalogue's takedown, once it has been announced or something prevents that."""
 
     patience: Seconds = 0
+    announce: bool = True  # Whether the caller's node is to announce it, if nothing is publishing.
+    look_up: bool = False  # Whether first to ask the ring if another computer has signed a newer edition.
 
 
 class ForgetSpares(Request, tag="redraw", frozen=True):
@@ -236,10 +238,16 @@ class Api:
         return await self._host.await_job_unless_silent(f"previews {query.paths}", preview)
 
     async def _await_takedown(self, query: AwaitTakedown) -> dict[str, Any] | None:
-        from lanternfish.client.tasks.publish import wait_for_takedown
-
-        await self._client.run_library_transaction(self._client.library.reload_from_database)
-        return await wait_for_takedown(self._client, query.patience)
+        client, courier = self._client, self._client.courier
+        for one in {client: None} | {task.client: None for task in client.publications_in_home()}:
+            await one.run_library_transaction(one.library.reload_from_database, RESTRICTIONS_QUEUE)
+        with contextlib.suppress(Refused):  # Without a network, the answer says that nobody has been told.
+            if query.announce:
+                courier.engage()
+            if query.look_up:
+                await courier.look_for_newer_edition()
+        found = await courier.wait_until_announced(query.patience)
+        return found and found | {"carrying": courier.is_busy}
 
     async def _await_mirrors(self, query: AwaitMirrors) -> dict[str, Any] | None:
         from lanternfish.client.tasks.switching_off import wait_for_mirrors

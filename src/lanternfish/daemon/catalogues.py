@@ -277,6 +277,7 @@ class CatalogueService:
         self._updates[link] = self._client.start_one_shot(
             partial(update, makes_do=patience <= UPDATE_TIMEOUT_S), None
         )
+        self._updates[link].follows_takedowns = True
 
     def _end_update(self, link: str) -> None:
         if one_shot := self._updates.pop(link, None):

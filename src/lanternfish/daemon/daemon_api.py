@@ -18,8 +18,7 @@ from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
 from lanternfish.client.ledgers import wait_for_ledgers
 from lanternfish.client.submissions import store_moves
-from lanternfish.client.task import OneShotTask, TransferTask
-from lanternfish.client.tasks.publish import wait_for_takedown
+from lanternfish.client.task import RESTRICTIONS_QUEUE, OneShotTask, TransferTask
 from lanternfish.daemon import folders
 from lanternfish.daemon.api import Api, ConfirmHome, require_listed_files
 from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
@@ -270,6 +269,8 @@ class DaemonApi(Api):
             **self._setup.network_and_settings_summary(),
         }
         overview["warnings"] += self._checks.failed_check_warnings()
+        if self._client.choices.has_unfinished_takedown and not self._client.publications_in_home():
+            overview["warnings"] += [told["message"]] if (told := self._client.courier.describe()) else []
         await self._client.save_resume_data()
         return overview
 
@@ -357,9 +358,11 @@ class DaemonApi(Api):
             requests.PublishCatalogueRequest(without=[path] * query.whole),
         ]
         names = await client.run_library_transaction(
-            partial(withdraw_before_reading, client.library.database, stated)
+            partial(withdraw_before_reading, client.library.database, stated), RESTRICTIONS_QUEUE
         )
-        await client.run_library_transaction(partial(note_restriction, client.library.database))
+        await client.run_library_transaction(
+            partial(note_restriction, client.library.database), RESTRICTIONS_QUEUE
+        )
         try:
             if query.exclude:
                 excluding = partial(client.library.exclude_files, query)
@@ -367,7 +370,7 @@ class DaemonApi(Api):
         except Refused as refusal:
             raise refusal_after_withdrawal(refusal, names) from None
         refuse_empty_pattern(query.exclude)  # Only now, so that the other patterns are in force.
-        return await wait_for_takedown(client, 0)
+        return await client.courier.wait_until_announced(0)
 
     async def _published_paths(self, _: ListPublishedPaths) -> list[str]:
         choices = self._client.choices

@@ -21,7 +21,7 @@ from lanternfish.client.tasks.citations import describe_held, find_listed
 from lanternfish.daemon.api import ResolveLink, decode_request
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
 from lanternfish.daemon.daemon_api import DaemonApi, cite_link
-from lanternfish.daemon.edition_watch import CATCHING_UP_S, EditionWatch
+from lanternfish.daemon.gateway_watch import CATCHING_UP_S, GatewayWatch
 from lanternfish.daemon.player import NO_MANIFEST_MESSAGE
 from lanternfish.daemon.queries import CiteLink, FetchPreview, InspectLink, ListTransferFiles
 from lanternfish.daemon.views import TransferSnapshot, list_files, with_descriptions
@@ -56,8 +56,8 @@ class CatalogueIsDark(NotOffered):
 
     def __init__(self) -> None:
         super().__init__(
-            "This reading room is waiting for the catalogue's newest edition, which may have withdrawn that."
-            " Try again later."
+            "This reading room is waiting for the catalogue's newest edition, or for word that it has that"
+            " already. Try again later."
         )
 
 
@@ -75,10 +75,10 @@ class ReadingRoom:
         self._shelves: object = None
         client.has_visitors = True
         client.library.database.guard.note_visitors()
-        self._host.spawn(self._keep_up_to_date())
-        self._watch = EditionWatch(client, api.catalogues, self._open_to_visitors)
-        self._host.spawn(self._watch.run())
-        self._host.spawn(self._settle_doubts())
+        self._host.supervise(self._keep_up_to_date)
+        self._watch = GatewayWatch(client, api.catalogues, self._open_to_visitors)
+        self._host.supervise(self._watch.run)
+        self._host.supervise(self._settle_doubts)
 
     async def answer(self, method: str, params: Any) -> Any:
         match method:
@@ -168,7 +168,9 @@ class ReadingRoom:
         if link in self.offered_catalogues():
             await self._require_current([link])
         for one in await self.answer("catalogues", {}):
-            if one["link"] == link and one["edition"]:
+            if one["link"] == link:
+                if not one["edition"]:
+                    raise CatalogueIsDark
                 return dict(one)
         raise NotOffered
 
@@ -190,9 +192,16 @@ class ReadingRoom:
                 notice = f"The catalogue could not be brought up to date, so {describe_held(held.version)}"
             table = SubscriptionTable(self._client.library.database)
             find = partial(find_listed, table, uri, cited.readings(), None)
-            cited, link = await self._host.await_blocking_job("visitors' citations", find)
-            if str(uri) not in self._not_dark(self.offered_catalogues()):
+            try:
+                cited, link = await self._host.await_blocking_job("visitors' citations", find)
+                await self.require_offered(link, self.player.manifest_if_known(link))
+            except Refused:
+                if notice or not held.version:  # The edition that is lacking may list it.
+                    raise CatalogueIsDark from None
+                raise
+            if str(uri) not in self.offered_catalogues():
                 raise NotOffered
+            await self._require_current([str(uri)])
         await self.require_offered(link, self.player.manifest_if_known(link))
         return {"link": link, "path": cited.path, "start": cited.start, "notice": notice}
 

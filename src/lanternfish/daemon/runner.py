@@ -109,6 +109,7 @@ class NodeRunner:
 
             limit = self.node.limits.monthly
             self.meter = TrafficMeter(self.driver, self.home, "user", limit, self._follow_meter)
+            self.meter.keeps_reserve = lambda: any(client.has_visitors for client in self._clients)
             if self.meter.spent:
                 self._follow_meter(self.driver.now())
 
@@ -251,4 +252,6 @@ class NodeRunner:
         assert self.meter
         wait = self.meter.quota_wait_status(now)
         for client in self._clients:
-            client.set_network_suspended(WaitingEvent(**wait) if wait else None, now)
+            client.set_network_suspended(
+                WaitingEvent(**wait) if wait else None, now, has_reserve=self.meter.is_in_reserve
+            )

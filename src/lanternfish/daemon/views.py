@@ -178,6 +178,8 @@ class TransferStatusViews:
             notices.append(f"An earlier request for it has failed, and is not tried again: {error}")
         if isinstance(transfer, DownloadTask):
             notices.append(transfer.takedown_notice)
+            if transfer.is_running and (why := self._client.why_not_seeded(transfer.transfer)):
+                notices.append(f"It is not seeded at present, since {why}.")
         newer = (
             self._client.newer_editions.by_link.get(request.link)
             if isinstance(request, DownloadRequest)

@@ -168,6 +168,18 @@ class LibrarySnapshot:
         newest, own = (one[:EDITION_VERSION_BYTES] for one in (followed.newest, edition.pointer))
         return int.from_bytes(newest) if newest > own else 0
 
+    @property
+    def has_mirrors(self) -> bool:
+        """Whether the home's catalogue is known to be mirrored, or to have been."""
+        edition = self.published_edition
+        return bool(edition and (edition.has_mirrors or self.current_settings.named_mirrors))
+
+    @property
+    def has_unfinished_takedown(self) -> bool:
+        """Whether a takedown has yet to be announced, or to reach any of the mirrors that are known of."""
+        stage = self.published_edition and self.published_edition.takedown
+        return stage in ("unsigned", "signed") or (stage == "announced" and self.has_mirrors)
+
     @cached_property
     def _listed_roots(self) -> frozenset[str]:
         return frozenset(one.root for one in self.listings)

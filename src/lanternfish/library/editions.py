@@ -288,8 +288,10 @@ def commit_published_edition(
         )
         is_held = followed and newest and followed.version == newest.version
         held = subscriptions.load_edition(followed.document) if followed and is_held else None
-        only_adds = bool(held and catalogue.only_adds_to(held))
-        pointer = sign_edition(signer, content, newest, unix_time, only_adds=only_adds)
+        changed = catalogue.links_changed_since(held) if held else []
+        pointer = sign_edition(
+            signer, content, newest, unix_time, only_adds=bool(held and not changed), changed=changed
+        )
         listings = []
         takedowns = {one.link: one.takedowns or 0 for one in catalogue.collections}
         previews = {one.link: one.previews.companion for one in catalogue.collections if one.previews}
@@ -332,7 +334,8 @@ def commit_published_edition(
             )
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
-        counts = counts_by_listed_link(draft)
+        counts, last = counts_by_listed_link(draft), draft.published_edition
+        is_unheld = draft.has_mirrors and draft.has_unfinished_takedown
         taken_back.record(draft, {one.root for one in draft.listings} - {one.root for one in listings})
         draft.editions[SINGLE_ROW_KEY] = PublishedEdition(
             str(signer.uri),
@@ -349,6 +352,8 @@ def commit_published_edition(
                 for one in _retired_after(edition.succession)
             ),
             taken_down=(),
+            takedown="signed" if is_unheld else None,
+            has_mirrors=bool(last and last.has_mirrors),
             signed_for=None if any(one.damage.files for one in readings.values()) else (id, transfer.round),
         )
         draft.remember_unsigned_publication(None)
@@ -393,7 +398,11 @@ def sign_takedown(library: Library, unix_time: float) -> None:
         catalogue = with_descriptions_link(catalogue, library.database.load_document)
         content = catalogue.encode()
         pointer = sign_edition(
-            signer, content, SignedEditionPointer.decode(signer.uri, last.pointer), unix_time
+            signer,
+            content,
+            SignedEditionPointer.decode(signer.uri, last.pointer),
+            unix_time,
+            changed=last.taken_down or (),
         )
         draft.editions[SINGLE_ROW_KEY] = replace(
             last,
@@ -411,6 +420,15 @@ def note_takedown_announced(library: Library, pointer: bytes) -> None:
     with library.database.transaction() as draft:
         if (last := draft.published_edition) and (last.pointer, last.takedown) == (pointer, "signed"):
             draft.editions[SINGLE_ROW_KEY] = replace(last, takedown="announced")
+
+
+def note_edition_held(library: Library, pointer: bytes) -> None:
+    """Records that a mirror has an edition, which ends any takedown that it has."""
+    with library.database.transaction() as draft:
+        if last := draft.published_edition:
+            is_done = last.pointer == pointer and last.takedown == "announced"
+            stage = "held" if is_done else last.takedown
+            draft.editions[SINGLE_ROW_KEY] = replace(last, takedown=stage, has_mirrors=True)
 
 
 def _succession_of(

@@ -144,6 +144,9 @@ class Transfer(StoredRecord, frozen=True):
     def visibility_unless_paused(self) -> SeederVisibility | None:
         return None if self.paused else self.visibility()
 
+    def is_seeded_from_catalogue(self) -> bool:
+        return bool(self.sources and self.visibility_unless_paused())
+
     def result_of(self, round: int) -> RequestResult | None:
         return next((result for result in self.results if result.round == round), None)
 
@@ -361,7 +364,9 @@ class PublishedEdition(StoredRecord, frozen=True):
     # The links that have been taken down since. None until an earlier release's edition has been examined.
     taken_down: tuple[str, ...] | None = None
     reduced: str | None = None  # The document of the edition that has been signed without them.
-    takedown: Literal["unsigned", "signed", "announced"] | None = None  # How far that edition has got.
+    # How far that edition has got. A publication inherits a takedown that its mirrors do not hold yet.
+    takedown: Literal["unsigned", "signed", "announced", "held"] | None = None
+    has_mirrors: bool = False  # Whether any mirror has ever reported on the catalogue.
     signed_for: tuple[str, int] | None = None  # The id and round of the request that it has met in full.
     copies: str | None = None  # Names the files that still go out, and have the content of one that has left.
 

@@ -315,12 +315,13 @@ class SubscriptionTable:
 
 
 def why_edition_may_not_be_served(newest: SignedEditionPointer, held: int, waived: int) -> str | None:
-    """Says why a mirror or gateway that has the edition of version `held` must serve none of it, if so."""
+    """Says why a mirror or gateway that has the edition of version `held` must not serve all of it, if so."""
     if newest.only_adds_to(max(held, waived)):
         return None
+    what = "what it concerns is not" if newest.names_changes_since(max(held, waived)) else "no collection is"
     return (
         f"the edition of {format_version_date(newest.version)} may have withdrawn something, and has not"
-        " arrived, so no collection is served. If its publisher has gone for good, run `lanternfish catalogue"
+        f" arrived, so {what} served. If its publisher has gone for good, run `lanternfish catalogue"
         f" serve {CatalogueUri(newest.key).fingerprint} {unix_time_of_version(held)}`"
     )
 

@@ -1,12 +1,13 @@
 """Works out which links must leave the home's catalogue, and says how far that has got.
 
-A takedown is not a request of its own. It follows from the restrictions, so every transaction that changes
-them ends with `note`, whichever interface it came from. The publication then signs the last edition without
-those links. The edition's `listings` and `document` stay, so that `--keep` can list a corrected collection.
+A takedown follows from the restrictions, so every transaction that changes them ends with `note`, whichever
+interface it came from. The publication, or else a courier, then signs the last edition without those links,
+and announces it until a mirror holds it. The edition's `listings` and `document` stay, so that `--keep` can
+list a corrected collection.
 """
 
 import contextlib
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -128,6 +129,8 @@ def _has_excluded_file(
     document = choices.document_of_listing(listing) if link == listing.link else next(issued, None)
     if not (document and (content := load(document))):
         # Another computer issued it, or its record is damaged. So any new restriction may concern it.
+        if link != listing.link and (edition := choices.published_edition) and edition.taken_down is None:
+            return True  # An earlier release dropped the record of a link when it excluded one of its files.
         is_foreign = link != listing.link and not withdrawn <= before.withdrawn_contents
         return is_foreign or (rules.has_patterns and rules != before.exclusions_in_force(listing.root))
     _, files = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
@@ -137,30 +140,39 @@ def _has_excluded_file(
     )
 
 
-def describe(choices: LibrarySnapshot, obstacle: str | None) -> dict[str, Any] | None:
+def describe(
+    choices: LibrarySnapshot, obstacle: str | None, *, is_outdated: bool = False
+) -> dict[str, Any] | None:
     """Describes the takedown since the last publication. `obstacle` is why nothing will announce it.
 
     The home's own edition says nothing of what mirrors serve under a newer one, so then there always is one.
+    `is_outdated` says so for a home that has the key, and no edition of its own.
     """
-    edition, is_outdated = choices.published_edition, bool(choices.outdating_version)
-    if not (edition and (is_outdated or (edition.takedown and edition.taken_down))):
+    edition, is_outdated = choices.published_edition, is_outdated or bool(choices.outdating_version)
+    links, stage = {*((edition and edition.taken_down) or ())}, edition and edition.takedown
+    if not (is_outdated or (stage and links) or choices.has_unfinished_takedown):
         return None
-    links, is_announced = {*(edition.taken_down or ())}, edition.takedown == "announced" and not is_outdated
-    obstacle = NOT_THE_NEWEST if is_outdated else obstacle
-    leaving = describe_leaving(edition, links) if links else "What you exclude here stops only this home."
-    return {
-        "collections": [one.path for one in edition.listings if one.link in links],
-        "older_editions": sorted(links - {one.link for one in edition.listings}),
-        "announced": is_announced,
-        "obstacle": obstacle,
-        "message": f"{leaving} {describe_progress(is_announced, obstacle)}",
+    leaving = "What you exclude here stops only this home." if is_outdated else "This edition has a takedown."
+    found = {
+        "collections": [one.path for one in choices.listings if one.link in links],
+        "older_editions": sorted(links - {one.link for one in choices.listings}),
+        "announced": stage in ("announced", "held") and not is_outdated,
+        "held": stage == "held" and not is_outdated,
+        "finished": not (is_outdated or choices.has_unfinished_takedown),
+        "obstacle": NOT_THE_NEWEST if is_outdated else None if stage == "held" else obstacle,
     }
+    leaving = describe_leaving(edition, links) if edition and links else leaving
+    return found | {"message": f"{leaving} {describe_progress(found)}"}
 
 
-def describe_progress(is_announced: bool, obstacle: str | None) -> str:
-    if is_announced:
-        stalled = f" Mirrors that have not fetched it yet cannot, since {obstacle}." if obstacle else ""
-        return f"The edition that tells the mirrors has been announced.{stalled}"
+def describe_progress(found: Mapping[str, Any]) -> str:
+    announced, obstacle = "The edition that tells the mirrors has been announced.", found["obstacle"]
+    if found["held"]:
+        return f"{announced} A mirror has it, and passes it on."
+    if found["announced"] and obstacle:
+        return f"{announced} Mirrors that have not fetched it yet cannot, since {obstacle}."
+    if found["announced"]:
+        return announced + " No mirror has it yet, so stay online until one has." * (not found["finished"])
     if obstacle:
         return f"Mirrors have not been told, since {obstacle}."
     return "Mirrors have not been told yet: the edition is announced as soon as the relays have answered."

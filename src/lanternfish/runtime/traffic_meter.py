@@ -29,6 +29,8 @@ TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
 # that are killed could each use all that is left. The same fraction of what this
 # process has already saved applies too, so that what many crashes lose stays a fraction of the total.
 MAX_UNSAVED_FRACTION = 0.01
+# A gateway stops this much short of its limit, and spends the rest on hearing of takedowns.
+RESERVE_FRACTION, MAX_RESERVE_BYTES = 0.1, 5_000_000_000
 SAVED_TRAFFIC_KEY = "traffic"
 _MONTH_SIZE = 4
 
@@ -54,6 +56,8 @@ class TrafficMeter:
     ) -> None:
         """`on_change` is called whenever `spent` changes, but not if `spent` is already true at the start."""
         self.limit = limit
+        self.keeps_reserve: Callable[[], bool] = bool
+        self.is_in_reserve = False  # Whether `spent` is true only because of the reserve.
         self._driver = driver
         self._on_change = on_change
         self._path = home.ensure_folder() / f"{role}-usage.db"
@@ -94,6 +98,7 @@ class TrafficMeter:
         if not self.spent:
             return None
         cause = f"all of this month's {format_size(self.limit or 0)} is used; --monthly-limit raises it"
+        cause = f"nearly {cause}" if self.is_in_reserve else cause
         return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.quota_renews_in_s(now))}
 
     def close(self) -> None:
@@ -138,22 +143,33 @@ class TrafficMeter:
         if limit != self.limit:
             self._timer.set_no_later_than(now + QUOTA_CHECK_INTERVAL_S)
         self.limit = limit
-        if (spent := self.limit is not None and self.bytes_used_this_month >= self.limit) != self.spent:
-            self.spent = spent
+        used = self.bytes_used_this_month
+        spent = limit is not None and used >= limit - self._reserved_bytes()
+        is_in_reserve = spent and used < (limit or 0)
+        if (spent, is_in_reserve) != (self.spent, self.is_in_reserve):
+            self.spent, self.is_in_reserve = spent, is_in_reserve
             self._on_change(now)
+
+    def _reserved_bytes(self) -> float:
+        return (
+            min(RESERVE_FRACTION * self.limit, MAX_RESERVE_BYTES)
+            if self.limit and self.keeps_reserve()
+            else 0
+        )
 
     def _next_check_in_s(self, now: float) -> float:
         """Returns the time in which half of what is left would be used, at the rate since the last check."""
         (then, before), self._checked = self._checked, (now, total := self.bytes_sent + self.bytes_received)
         if self.limit is None:  # Nothing is due before the next save.
             return max(QUOTA_CHECK_INTERVAL_S, self._save_at - now)
-        if total <= before or (left := self.limit - self.bytes_used_this_month) <= 0:
+        left = self.limit - self.bytes_used_this_month - (0 if self.spent else self._reserved_bytes())
+        if total <= before or left <= 0:
             return QUOTA_CHECK_INTERVAL_S
         half_s = left / 2 * (now - then) / (total - before)
         return min(QUOTA_CHECK_INTERVAL_S, max(MIN_QUOTA_CHECK_INTERVAL_S, half_s))
 
     def _has_much_unsaved(self) -> bool:
-        if self.limit is None or self.spent or self._has_save_failed:
+        if self.limit is None or (self.spent and not self.is_in_reserve) or self._has_save_failed:
             return False
         left = self.limit - self.bytes_used_this_month
         return self._uncounted() > MAX_UNSAVED_FRACTION * min(left, self._counted)

@@ -22,7 +22,7 @@ from lanternfish.rendezvous.service import Announcer, SharedRecord
 # After the first ring relay has answered a lookup for a pointer, the other relays are given this long to
 # answer too, because the first may be out of date or dishonest.
 POINTER_LOOKUP_GRACE_S = 4.0
-ANSWER_POLL_INTERVAL_S = 0.25
+ANSWER_POLL_INTERVAL_S, ANSWER_REVIEW_INTERVAL_S = 0.25, 2.0
 # Of the pointers on the ring, only this many of the newest are kept to fall back on.
 MAX_POINTERS_HEARD = 8
 MAX_NOTICES_HEARD = 64  # Beyond this many, the one that was heard first is forgotten.
@@ -87,6 +87,11 @@ class RingAnswer(NamedTuple):
         """Whether it cannot have missed an edition that is published, and still announced."""
         return self.ending == "quorum"
 
+    @property
+    def is_final(self) -> bool:
+        """Whether waiting can bring no better one. In a small network, a seeder cannot reach a quorum."""
+        return self.ending != "patience"
+
 
 class PointerWatch:
     """Asks the ring for a catalogue's newest edition, and then listens for later ones while `run` runs.
@@ -126,21 +131,28 @@ class PointerWatch:
         return None
 
     @property
+    def final_answer(self) -> RingAnswer | None:
+        """The only kind of answer on which anything is served or signed."""
+        return answer if (answer := self.answer) and answer.is_final else None
+
+    @property
     def wait_reason(self) -> str:
         return (self.lookup and self.lookup.network_wait_reason) or SILENT_RING_CAUSE
 
-    async def run(self, *, is_in_a_hurry: bool = False, counts_as_download: bool = True) -> None:
-        """Unless `is_in_a_hurry`, it polls less often once it has an answer that names an edition."""
+    async def run(
+        self, *, is_in_a_hurry: bool = False, counts_as_download: bool = True, needs_pointer: bool = True
+    ) -> None:
+        """Unless `is_in_a_hurry`, it polls less often once it has a final answer, and any needed pointer."""
         while True:
             self._breaks, self._ending = self.line.count_breaks(), None
             self.lookup = lookup = self._look_up()
             lookup.counts_as_download = counts_as_download
             with close_on_exit(self._host, lookup), TaskGroup(self._host) as group:
-                group.spawn("answer", self._await_answer(lookup, is_in_a_hurry))
+                group.spawn("answer", self._await_answer(lookup, is_in_a_hurry, needs_pointer))
                 await self.line.wait_for_end_of_break(self._breaks)
             self._on_news()
 
-    async def _await_answer(self, lookup: PointerLookup, is_in_a_hurry: bool) -> None:
+    async def _await_answer(self, lookup: PointerLookup, is_in_a_hurry: bool, needs_pointer: bool) -> None:
         host, grace_ends_at = self._host, math.inf
         while not (
             (ending := lookup.ending(host.now)) and (host.now >= grace_ends_at or lookup.has_read_everything)
@@ -148,11 +160,16 @@ class PointerWatch:
             if lookup.answered:
                 grace_ends_at = min(grace_ends_at, host.now + POINTER_LOOKUP_GRACE_S)
             await host.sleep(ANSWER_POLL_INTERVAL_S)
-        self._ending = lookup.answerers(host.now), ending
-        self._on_news()
-        while not self.pointers:
-            await host.sleep(POINTER_LOOKUP_GRACE_S)
-        lookup.wants_more_seeders = is_in_a_hurry
+        while (
+            True
+        ):  # Silent relays may answer later, and a quorum lapses if our list of relays proves outdated.
+            if ending != (self._ending and self._ending[1]):
+                self._ending = (lookup.answerers(host.now), ending) if ending else None
+                self._on_news()
+            if self.pointers or not needs_pointer:
+                lookup.wants_more_seeders = is_in_a_hurry or ending in (None, "patience")
+            await host.sleep(ANSWER_REVIEW_INTERVAL_S)
+            ending = lookup.ending(host.now)
 
     def _on_notice(self, notice: Notice) -> None:
         self.notices[notice] = None
@@ -170,12 +187,12 @@ class PointerWatch:
 async def ask_ring(
     user: UserNode, uri: CatalogueUri, side: Side, on_wait: Callable[[str], object] = no_op_callback
 ) -> RingAnswer:
-    """Waits for the ring's answer, however long that takes. `on_wait` is told why, if it takes long."""
+    """Waits for the ring's final answer, however long that takes. `on_wait` is told why, if it takes long."""
     host, news = user.host, ConditionVariable(user.host)
     watch, patience = PointerWatch(user, uri, side, news.notify), EXPLAIN_SILENT_RING_AFTER_S
     with TaskGroup(host) as group:
         group.spawn(watch, watch.run())
-        while not (answer := await news.wait_until(lambda: watch.answer, patience)):
+        while not (answer := await news.wait_until(lambda: watch.final_answer, patience)):
             on_wait(watch.wait_reason)
             patience = ANSWER_POLL_INTERVAL_S
     return answer

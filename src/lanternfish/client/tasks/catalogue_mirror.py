@@ -175,7 +175,7 @@ class CatalogueMirror:
         )
         self.reporter: Reporter = Reporter(user, self._subscriber, self)
         self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
-        self._is_closed = False  # Whether it has been dark for so long that its collections have no tasks.
+        self._closed: set[ShareUri] = set()  # Those that have been dark for so long that they have no tasks.
         self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
         self.arriving: dict[ShareUri, Download] = {}  # The unsaved downloads that have a slot.
 
@@ -268,17 +268,21 @@ class CatalogueMirror:
 
         while True:
             await self._news.wait_until(lambda: self._permit.served_version and not has_caught_up())
-            if not await self._news.wait_until(has_caught_up, ANNOUNCED_WHILE_DARK_S):
-                whole, self._is_closed = self._unchecked.union(self.saved), True
-                self._keepers.cancel_all_except(())
-                self._unchecked, self._before_first_turn = whole, {}
-                await self._news.wait_until(has_caught_up)
-                self._is_closed = False
+            while not await self._news.wait_until(has_caught_up, ANNOUNCED_WHILE_DARK_S):
+                self._closed = {uri for uri in self._items if not self._permit.spares(uri)}
+                whole = self._unchecked | (self._closed & self.saved.keys())
+                self.set_wanted_collections([*self._wanted])
+                self._unchecked = whole
+            if self._closed:
+                self._closed = set()
                 self.set_wanted_collections([*self._wanted])
 
     async def _catch_up(self) -> None:
+        def may_begin() -> bool:
+            return not self.darkness or (self._permit.is_partly_dark and self._subscriber.is_current)
+
         while not await self._news.wait_until(
-            lambda: self._edition() and not self.darkness, MIRROR_REVIEW_INTERVAL_S
+            lambda: self._edition() and may_begin(), MIRROR_REVIEW_INTERVAL_S
         ):
             if not self._edition():
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
@@ -293,14 +297,16 @@ class CatalogueMirror:
     def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
         """Downloads and seeds these collections, in this order, and stops all others."""
         self._wanted = dict.fromkeys(uris)
-        self._keepers.cancel_all_except(self._wanted)
+        self._keepers.cancel_all_except(running := self._wanted.keys() - self._closed)
         self._called &= self._wanted.keys()
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
         self._stored_bytes = {uri: size for uri, size in self._stored_bytes.items() if uri in self._wanted}
         self.troubles = {uri: cause for uri, cause in self.troubles.items() if uri in self._wanted}
         self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
-        self._before_first_turn = {uri: None for uri in self._before_first_turn if uri in self._wanted}
-        self._without_keeper = deque(uri for uri in self._wanted if uri not in self._keepers)
+        self._before_first_turn = {uri: None for uri in self._before_first_turn if uri in running}
+        self._without_keeper = deque(
+            one for one in self._wanted if one in running and one not in self._keepers
+        )
         self._start_keepers()
         self._news.notify()
 
@@ -312,7 +318,7 @@ class CatalogueMirror:
         """Fetches a crowded collection before any other, and in the foreground."""
         if uri not in self._items or (self._curator and not await self._curator.answer_call(uri)):
             return
-        if uri not in self.saved and uri in self._wanted and not self._is_closed:
+        if uri not in self.saved and uri in self._wanted and uri not in self._closed:
             self._called.add(uri)
             if download := self.arriving.get(uri):
                 download.background = False
@@ -321,8 +327,7 @@ class CatalogueMirror:
                 self._keepers.spawn(uri, self._keep_copy(uri))
 
     def _start_keepers(self) -> None:
-        room = 0 if self._is_closed else MAX_QUEUED_MIRROR_DOWNLOADS
-        while self._without_keeper and len(self._before_first_turn) < room:
+        while self._without_keeper and len(self._before_first_turn) < MAX_QUEUED_MIRROR_DOWNLOADS:
             self._before_first_turn[uri := self._without_keeper.popleft()] = None
             self._keepers.spawn(uri, self._keep_copy(uri))
 
@@ -468,8 +473,9 @@ class CatalogueMirror:
             return False
         if self._has_private_file(copy.manifest):
             return False
+        permit = partial(self._permit.may_serve_copy, uri)
         seeding = self._user.start_seeding(
-            copy, host.now, public=self.public, listing=MIRRORED, may_serve=self._permit.may_serve
+            copy, host.now, public=self.public, listing=MIRRORED, may_serve=permit
         )
         with close_on_exit(host, seeding), self.served.counting(lambda: seeding):
             self._anthology.serve(seeding, host.now)
@@ -544,6 +550,7 @@ class CatalogueMirror:
                     seed=True,
                     public=self.public,
                     background=not is_called(),
+                    may_serve=partial(self._permit.may_serve_copy, uri),
                     **self._anthology.download_options(whole),
                 )
                 del whole

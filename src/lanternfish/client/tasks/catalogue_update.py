@@ -28,6 +28,10 @@ FALLBACK_GRACE_S = 2 * EDITION_PATIENCE_S
 UPDATE_POLL_INTERVAL_S = 0.25
 WAIT_REPORT_INTERVAL_S = 6
 INCOMPLETE_ANSWER_MESSAGE = "Too few relays have answered, so there may be a newer edition. Try again later."
+ABSENT_PUBLISHER_NOTICE = (
+    "The publisher of {} seems to be offline, so this is the newest edition that a mirror has. A later one"
+    " may have reached no mirror that is online."
+)
 OWN_CATALOGUE_NOTICE = (
     "This home's own catalogue is not looked up. If another computer publishes it now, give its link to"
     " `lanternfish catalogue subscribe`."
@@ -69,6 +73,7 @@ async def update_catalogues(
         CatalogueSubscriber(user, CatalogueUri.parse(link), subscriptions, scratch, purpose=purpose)
         for link in links
     ]
+    held = {link: one.version for link, one in library.database.choices.catalogues.items()}
     patience = math.inf if patience is None else patience
     deadline = host.now + patience
     explain_at = host.now + WAIT_REPORT_INTERVAL_S
@@ -123,6 +128,15 @@ async def update_catalogues(
             one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
         elif (answer := answers[subscriber]) and not answer.is_complete:
             one_shot.emit_event(OutdatedEditionOffered(str(subscriber.uri), INCOMPLETE_ANSWER_MESSAGE))
+        # Only a running publisher announces a summons.
+        elif (
+            purpose != "cite"
+            and known
+            and known.version != held.get(str(known.uri))
+            and all(one.is_call for one in subscriber.ring.notices)
+        ):
+            message = ABSENT_PUBLISHER_NOTICE.format(known.uri.fingerprint)
+            one_shot.emit_event(NodeNotice({"event": "warning", "message": message}))
     # Whoever opens a link is waiting for that, and not for a search.
     for current in (one.uri for one in subscribers if purpose != "cite" and not one.is_behind):
         if why := await fetch_descriptions(one_shot.client, str(current)):

@@ -181,6 +181,7 @@ class DownloadTask(TransferTask):
                 background=request.background or self._is_outranked,
                 files=files,
                 task=self.id,
+                may_serve=lambda: not self.client.why_not_seeded(self.transfer),
             )
             with close_on_exit(host, download):
                 manifest = await self.news.wait_until(lambda: download.manifest)

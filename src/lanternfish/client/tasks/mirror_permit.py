@@ -8,6 +8,7 @@ from lanternfish.client.events import Event, WaitingEvent
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.host import Host
 from lanternfish.library.subscriptions import SubscriptionTable, why_edition_may_not_be_served
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime.errors import Refused
 
 PERMIT_REVIEW_INTERVAL_S = 5.0
@@ -32,6 +33,28 @@ class MirrorPermit:
             self._verdict = grounds, bool(self.served_version) and not self.darkness
         return self._verdict[1]
 
+    def may_serve_copy(self, uri: ShareUri) -> bool:
+        """A collection that a lacking edition is known not to concern is served all the same."""
+        return self.may_serve() or (bool(self.served_version) and self.is_partly_dark and self.spares(uri))
+
+    def spares(self, uri: ShareUri) -> bool:
+        return not (newest := self._subscriber.newest) or newest.spares(self._version, uri)
+
+    @property
+    def is_partly_dark(self) -> bool:
+        """Whether nothing darkens the mirror but an edition whose pointer says what that concerns."""
+        newest, ring = self._subscriber.newest, self._subscriber.ring
+        return bool(
+            newest
+            and newest.names_changes_since(self._version)
+            and ring.final_answer
+            and not ring.line.is_down
+        )
+
+    @property
+    def _version(self) -> int:
+        return max(self.served_version or self._held_version(), self._waived_version)
+
     @property
     def lacked_change(self) -> str | None:
         """Describes the edition that the mirror must have before it serves again, if there is one."""
@@ -42,9 +65,9 @@ class MirrorPermit:
 
     @property
     def darkness(self) -> WaitingEvent | None:
-        """Why the mirror serves no collection, if it has an edition and may not serve that."""
+        """Why the mirror may not serve all of its edition, if it has one."""
         subscriber, ring, cause = self._subscriber, self._subscriber.ring, self.lacked_change
-        if not cause and ((ring.answer and not ring.line.is_down) or not self._held_version()):
+        if not cause and ((ring.final_answer and not ring.line.is_down) or not self._held_version()):
             return None
         wait = subscriber.make_waiting_event(PERMIT_REVIEW_INTERVAL_S, str(subscriber.uri))
         if wait.stage == "blocked" or subscriber.has_storage_error:

@@ -1,24 +1,21 @@
 """Signs a new edition of the user's catalogue on request, and announces the most recently signed edition."""
 
 import contextlib
-from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.companions import PartsSource
-from lanternfish.archive.file_descriptions import open_descriptions
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.client.anthologies import anthology_of
 from lanternfish.client.events import EditionPublished, Event, WaitingEvent
 from lanternfish.client.seeds import SeedingContext
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.announcing import (
-    CataloguePointerAnnouncer,
     ask_ring,
     look_up_catalogue_pointer,
 )
 from lanternfish.client.tasks.desk import Desk
+from lanternfish.client.tasks.own_edition import OwnEdition, remember_pointer, sign_takedown
 from lanternfish.client.tasks.previews import make_previews
 from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.crypto import KEY_SIZE
@@ -28,38 +25,17 @@ from lanternfish.library import editions, keys, lineage, links, requests, takedo
 from lanternfish.library.gate import Edition
 from lanternfish.library.records import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
-from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
-from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import StoreError
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.upload import Seeding
 
-PUBLISH_POLL_INTERVAL_S = 0.25
 USAGE_COUNT_INTERVAL_S = 60
 # After a start, the collections wait at least three times this long for ring relays that do not answer.
 SILENT_RING_PATIENCE_S = 40
-# The pause between lookups of a newer edition doubles from the first of these to the second.
-FIRST_LOOKUP_INTERVAL_S, MAX_LOOKUP_INTERVAL_S = 60, 600
-
-
-async def wait_for_takedown(client: SeedingContext, patience: float) -> dict[str, Any] | None:
-    """Describes the home's takedown, if any, once it has been announced or something prevents that."""
-
-    def describe() -> dict[str, Any] | None:
-        for task in map(client.transfers.get, client.choices.publications()):
-            if isinstance(task, PublishTask):
-                return task.describe_takedown()
-        return takedown.describe(client.choices, takedown.NOT_PUBLISHING)
-
-    await client.news.wait_until(
-        lambda: not (found := describe()) or found["announced"] or found["obstacle"],
-        min(patience, takedown.ANNOUNCEMENT_PATIENCE_S),
-    )
-    return describe()
 
 
 class PublishTask(SeedingTask):
@@ -69,13 +45,16 @@ class PublishTask(SeedingTask):
 
     def __init__(self, client: SeedingContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
-        self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
-        self.desk: Desk | None = None  # It deals with the mirrors while an edition is announced.
+        self._own: OwnEdition | None = None  # The edition that is being served.
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
         self._has_looked_up = False  # Whether this run has asked the ring for a newer edition before signing.
         self._served: PublishedEdition | None = None  # The edition that this run has been allowed to serve.
         self._obstacle: str | None = None  # Why a takedown cannot be signed.
         self._ring_wait: WaitingEvent | None = None  # Why the lookup for a newer edition is still unanswered.
+
+    @property
+    def desk(self) -> Desk | None:
+        return self._own.desk if self._own else None
 
     async def run(self) -> None:
         client, self._has_looked_up = self.client, False
@@ -106,7 +85,7 @@ class PublishTask(SeedingTask):
             self._served = self._obstacle = None
             group.spawn("narrating", self._report_seed_changes())
             newer = await self._announce()
-            await self._remember_pointer(newer)
+            await remember_pointer(self.client, newer)
             raise lineage.refusal_for_newer_edition(newer)
 
     async def _count_usage(self) -> None:
@@ -148,7 +127,7 @@ class PublishTask(SeedingTask):
     async def _look_for_newer_edition(self, uri: CatalogueUri) -> None:
         newest, edition = await self._look_up_newest_pointer(uri), self.client.choices.published_edition
         if newest and not (edition and edition.pointer == newest.encode()):
-            await self._remember_pointer(newest)
+            await remember_pointer(self.client, newest)
         self._has_looked_up = True
         self.client.seeds.note_edition_lookup()
 
@@ -170,32 +149,20 @@ class PublishTask(SeedingTask):
         await host.sleep(SILENT_RING_PATIENCE_S)  # The network may have returned only a moment ago.
         self.client.seeds.note_edition_lookup()
 
-    async def _remember_pointer(self, pointer: SignedEditionPointer) -> None:
-        """Records a pointer from the ring, so that no edition is signed over it without consent."""
-        store = partial(SubscriptionTable(self.client.library.database).store_if_newer, pointer)
-        await self.client.run_library_transaction(store, "catalogues")
-
     async def _announce_previous_edition(self) -> None:
         """A command serves nothing before it has signed, except an edition that takes something down."""
         await self.client.news.wait_until(lambda: self._edition or self._last.takedown)
         # Errors are ignored, because the edition that is being prepared may fix them.
         with contextlib.suppress(Refused, StoreError, OSError):
-            await self._remember_pointer(await self._announce())
+            await remember_pointer(self.client, await self._announce())
 
     async def _sign_takedown(self) -> None:
         """Signs the last edition without what has been taken down, once the ring has shown no newer one."""
-        client, host = self.client, self.host
         if not self._has_looked_up:
             await self._look_for_newer_edition(CatalogueUri.parse(self._last.link))
-
-        def sign() -> str | None:
-            editions.sign_takedown(client.library, unix_time)
-            return editions.why_takedown_is_not_signed(client.library, client.library.database.choices)
-
-        unix_time = host.unix_time(host.now)
-        self._obstacle = await client.wait_out_full_disk(partial(client.run_library_transaction, sign), self)
+        self._obstacle = await sign_takedown(self.client, self)
         self.news.notify()
-        client.news.notify()
+        self.client.news.notify()
 
     async def _wait_until_servable(self) -> None:
         while self._why_edition_is_withheld():
@@ -221,7 +188,7 @@ class PublishTask(SeedingTask):
         # The edition was published anonymously, so seeding it publicly would reveal the publisher's address.
         if self.request.public and not edition.public:
             raise Refused("The last edition was hidden, so it is not seeded publicly. Publish it again.")
-        host, user, uri = self.host, self.client.user_node, CatalogueUri.parse(edition.link)
+        uri, public = CatalogueUri.parse(edition.link), self.request.public
         own = SignedEditionPointer.decode(uri, edition.pointer)
         followed = self.client.choices.catalogues.get(edition.link)
         heard = [
@@ -231,77 +198,22 @@ class PublishTask(SeedingTask):
         if self._why_edition_is_withheld():
             return heard[-1]
         self._served = edition
-        opening = partial(editions.open_published_edition, self.client.library, edition)
-        document, catalogue = await host.await_blocking_job("library", opening)
-        self._opened = edition, catalogue
-        self.news.notify()
-        anthology = None
-        if topic := uri.seeders_topic(len(edition.listed())):
-            anthology = await host.await_blocking_job("library", partial(anthology_of, topic, catalogue))
-        descriptions = None
-        if catalogue.descriptions:
-            describing = partial(open_descriptions, catalogue, self.client.library.database.load_document)
-            descriptions = await host.await_blocking_job("library", describing)
-        listing = Listing(is_edition=bool(topic))
-        with (
-            self._serving_companion(descriptions),
-            self.client.seeds.serving(anthology, public=self.request.public),
-            close_on_exit(
-                host, user.start_seeding(document, host.now, public=self.request.public, listing=listing)
-            ) as seeding,
-        ):
+        with contextlib.ExitStack() as held:
+            served = await OwnEdition.open(self.client, edition, held, public=public)
+            self._opened = edition, served.catalogue
+            self.news.notify()
+            if topic := uri.seeders_topic(len(edition.listed())):
+                anthology = await self.host.await_blocking_job(
+                    "library", partial(anthology_of, topic, served.catalogue)
+                )
+                held.enter_context(self.client.seeds.serving(anthology, public=public))
             if not self._has_looked_up:
                 heard += filter(None, [await self._look_up_newest_pointer(uri)])
             if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:
                 return newest
-            try:
-                with (
-                    close_on_exit(
-                        host, CataloguePointerAnnouncer(user, own, host.now, self.news.notify)
-                    ) as announcer,
-                    TaskGroup(host) as group,
-                ):
-                    self._announced = own, announcer, seeding
-                    self.desk = Desk(self.client, edition, own, catalogue)
-                    group.spawn(self.desk, self.desk.run(self.emit_event, public=self.request.public))
-                    while not seeding.findable:
-                        await host.sleep(PUBLISH_POLL_INTERVAL_S)
-                    self.news.notify()
-                    while self._last.takedown == "signed" and self._last.pointer == edition.pointer:
-                        await host.sleep(PUBLISH_POLL_INTERVAL_S)
-                        if announcer.findable:
-                            note = partial(
-                                editions.note_takedown_announced, self.client.library, edition.pointer
-                            )
-                            await self.client.wait_out_full_disk(
-                                partial(self.client.run_library_transaction, note), self
-                            )
-                            self.news.notify()
-                    return await self._wait_for_newer_pointer(own)
-            finally:
-                self._announced = self.desk = None
-
-    @contextlib.contextmanager
-    def _serving_companion(self, source: PartsSource | None) -> Iterator[None]:
-        if not source:
-            yield
-            return
-        seeding = self.client.user_node.start_seeding(
-            source, self.host.now, public=self.request.public, listing=Listing(is_edition=True)
-        )
-        seeding.is_reported = False
-        with close_on_exit(self.host, seeding):
-            yield
-
-    async def _wait_for_newer_pointer(self, own: SignedEditionPointer) -> SignedEditionPointer:
-        """Goes on looking, since a mirror that has a newer edition may have been away at the start."""
-        pause = FIRST_LOOKUP_INTERVAL_S
-        while True:
-            await self.host.sleep(pause)
-            newest = await self._look_up_newest_pointer(CatalogueUri(own.key))
-            if newest and newest.version > own.version:
-                return newest
-            pause = min(2 * pause, MAX_LOOKUP_INTERVAL_S)
+            self._own = served
+            held.callback(setattr, self, "_own", None)
+            return await served.announce(self.news.notify, self.emit_event, self)
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
         host, library = self.host, self.client.library
@@ -363,9 +275,9 @@ class PublishTask(SeedingTask):
         return bool(is_reduced or (served and self._why_edition_is_withheld()))
 
     def _current_outcome(self) -> Event | None:
-        if self._announced is None:
+        if not (self._own and (announcer := self._own.announcer)):
             return None
-        pointer, announcer, seeding = self._announced
+        pointer, seeding = self._own.pointer, self._own.seeding
         if (
             announcer.findable
             and seeding.findable
@@ -462,8 +374,9 @@ class PublishTask(SeedingTask):
         seedings = filter(None, (seed.seeding for seed in self._seeds()))
         sent = sum(one.status(now)["sent_bytes"] for one in seedings)
         # Whatever keeps the edition itself from being announced holds up the collections too.
-        waiting = self._announced[2].status(now)["waiting"] if self._announced else None
-        if self._announced and not waiting and (cause := self._announced[1].wait_reason):
+        own = self._own
+        waiting = own.seeding.status(now)["waiting"] if own else None
+        if own and own.announcer and not waiting and (cause := own.announcer.wait_reason):
             waiting = WaitingEvent("announcing", cause, None).summary_fields()
         waiting = self._ring_wait.summary_fields() if self._ring_wait else waiting
         return {"waiting": waiting, **self._activity(), "sent_bytes": sent}
