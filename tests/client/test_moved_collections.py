@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.issued_links import earlier_manifests
 from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.library.moves import declare_moves
 from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
 from lanternfish.runtime import Refused
@@ -671,3 +672,18 @@ def test_a_restore_takes_a_renamed_collection_down_only_if_its_owner_has(owner, 
     assert bool(owner.client.choices.own_exclusion_patterns(str(top / "box-1"))) == (later == "an exclusion")
     owner.agree("publish", **terms, moved=moved)
     assert ("box-1" in licences(owner)) == (later != "a takedown")
+
+
+def test_a_collection_cannot_move_to_the_folder_that_holds_its_siblings(owner, top):
+    (top / "box-1").rename(top / "voices")
+    with pytest.raises(Refused, match=r"holds another collection, .*box-2"):
+        owner.do("publish", keep=True, public=True, moved=[(str(top / "box-1"), str(top))])
+    assert owner.client.choices.record_at(top / "box-1").links
+
+
+def test_a_collection_that_has_stayed_where_it_was_does_not_move_with_one_around_it(owner, top):
+    database = owner.client.library.database
+    FixityCheck(owner.client.library, top, FixityCheckOptions()).verify_and_log()
+    declare_moves(database, ((str(top), str(put(top / "voices", INTERVIEWS))),))
+    assert database.choices.record_at(top / "voices").inventory
+    assert [one.root for one in database.choices.listings] == [str(top / "box-1"), str(top / "box-2")]

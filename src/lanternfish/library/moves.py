@@ -137,6 +137,11 @@ def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) 
             " was shared, published or checked."
         )
     places, moves = choices.places_by_root(), []
+    if (
+        top in found.values()
+    ):  # The owner speaks of one collection, and others may have been confused with it.
+        _refuse_folder_of_others(choices, found, top, new)
+        found = {root: path for root, path in found.items() if path == top or not _has_stayed(path, top, new)}
     for root, path in found.items():
         place, new_root = places.get(root, root), _real(new_place := rebased(path, top, new))
         if place != path and place != root and _real(place) == new_root:
@@ -145,6 +150,20 @@ def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) 
             Move(root, new_root, rebased(path, top, old) if place == root else place, new_place, origin)
         )
     return moves
+
+
+def _refuse_folder_of_others(choices: LibrarySnapshot, moving: Collection[str], old: str, new: str) -> None:
+    inside = _found_at(choices, new) if new in parents(old) else {}
+    for path in (path for root, path in inside.items() if root not in moving and new in parents(path)):
+        if os.path.exists(path) and hashed_record_key(_real(path)) in choices.paths:
+            raise Refused(
+                f"{shown(new)} holds another collection, {shown(path)}, so nothing was moved. Name the"
+                " folder that has only the files of the collection which has moved."
+            )
+
+
+def _has_stayed(inner: str, old: str, new: str) -> bool:
+    return os.path.exists(inner) and not os.path.exists(rebased(inner, old, new))
 
 
 def _require_whole_exchange(choices: LibrarySnapshot, moves: Mapping[str, Move], gone: set[str]) -> None:
