@@ -12,16 +12,17 @@ without a checksum are read in every way that their line breaks allow. The catal
 Two that are both listed, two readings of a path, and two different links in one text are refused. `get -` no longer drops
 the lines that arrive with a first line that is a whole link.
 
-A link without a checksum that is cut exactly where a shorter name ends is that name's link, letter for letter, so nothing
-can refuse it.
+A link without a checksum that is cut exactly where a shorter name ends is that name's link, letter for letter, so only its
+reader can tell. If the catalogue lists a longer name that begins so, the link is refused, with each candidate's checked link to choose from.
+A path after an exact link still has no checksum, since people type those. Cut after `box1`, it fetches that folder of the same collection.
 
 **Test.** `test_a_lasting_link_is_refused_wherever_it_is_cut` and the four after it in `tests/manifest/test_citation.py`;
 `test_the_catalogue_shows_where_a_link_without_a_checksum_ends` in `tests/client/test_citing.py`.
-What is still open is shown by the strict expected failure `test_a_link_without_a_checksum_that_is_cut_leads_to_no_shorter_name`.
+`test_a_link_without_a_checksum_that_may_be_cut_leads_to_no_shorter_name`, in the same file, has the refusal.
 
 **Cost.** A lasting link is six letters longer, and 0.2.0 refuses the new ones. A name cannot be changed by hand. In prose,
 an unchecked path that ends a line is refused if the next line begins with a word.
 
 **Failed attempts.** None was built. A checksum at the end would be cut off with the name, and leave a valid link of 0.2.0.
-One over the name alone would let a cut path lead to a folder. Refusing every old link whose name begins another would end
-the citations of `box1` beside `box10`.
+One over the name alone would let a cut path lead to a folder. We long refused to refuse an old link whose name begins
+another, since that would end the citations of `box1` beside `box10`. With the choice in the message, it costs them one more step.

@@ -1,5 +1,6 @@
 """Lasting links, older editions on mirrors, and the totals that an archivist sees."""
 
+import re
 import shutil
 from random import Random
 
@@ -206,13 +207,16 @@ def test_the_catalogue_shows_where_a_link_without_a_checksum_ends(owner):
     cited = owner.call("cite", link=links["box1"], catalogue=catalogue, name="box1")
     head = as_printed_by_0_2(Citation.find(cited)).removesuffix("box1")
     meanings = {
-        "box1": "box1",
-        "box1\nYours, Ben": "box1",
+        "box1/index": "box1",
+        "box10\nYours, Ben": "box10",
         "box10 has it": "box10",
         "Odd%20sc ans": "Odd scans",
     }
     for tail, name in meanings.items():
         assert owner.call("resolve", link=head + tail)["link"] == links[name]
+    for tail in "box1", "box1\nYours, Ben":
+        with pytest.raises(Refused, match=r"cut off.*/box1 or .*/box10"):
+            owner.call("resolve", link=head + tail)
     for tail in "box1\n0", "box1 0", "box1/in\ndex has it":
         with pytest.raises(Refused, match="not clear where this link ends"):
             owner.call("resolve", link=f"See {head}{tail}")
@@ -329,3 +333,17 @@ def test_a_visitors_lasting_link_reaches_nothing_that_is_not_on_offer(owner, rea
         with pytest.raises(NotOffered):
             reader.run(room.answer("resolve", {"link": text}))
     assert not reader.client.choices.catalogues
+
+
+def test_a_link_without_a_checksum_that_may_be_cut_leads_to_no_shorter_name(owner):
+    paths = [str(put(owner.folder / name, {"index": name.encode()})) for name in ("box1", "box10")]
+    catalogue = owner.do("publish", paths=paths, title="Harbour")["link"]
+    links = {one["name"]: one["link"] for one in owner.call("search")["collections"]}
+    whole = as_printed_by_0_2(
+        Citation.find(owner.call("cite", link=links["box10"], catalogue=catalogue, name="box10"))
+    )
+    assert owner.call("resolve", link=whole)["link"] == links["box10"]
+    with pytest.raises(Refused, match="cut off") as question:
+        owner.call("resolve", link=str(Citation.find(whole[:-1])))
+    offered = re.findall(r"lanternfish:\S+", str(question.value))
+    assert [owner.call("resolve", link=one)["link"] for one in offered] == [links["box1"], links["box10"]]

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from lanternfish.library.keys import WORKING_KEY_FILE
 from lanternfish.library.library import Library
 from lanternfish.library.requests import RemoveTransfer
-from lanternfish.manifest.citation import Citation
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import back_up, restore, roll_back
 from tests.client.test_moved_collections import publish, terms
@@ -21,7 +20,6 @@ from tests.client.test_reconciling import settle, voices  # noqa: F401
 from tests.client.test_restored_homes import under_another_name
 from tests.client.test_saved_downloads import checked
 from tests.client.test_slow_catalogues import PATIENCE_S, link  # noqa: F401
-from tests.manifest.test_citation import as_printed_by_0_2
 from tests.open_bugs import open_bug
 from tests.store.rig import put
 from tests.swarm.hostile_seeders import Hostile, hostile_seeders
@@ -50,18 +48,6 @@ def test_a_restored_publisher_does_not_say_published_with_a_replaced_key(owner, 
     roll_back(owner, backup)
     with pytest.raises(Refused):
         owner.do("publish", keep=True, title="Third")
-
-
-@open_bug("wrapped_lasting_link_gets_another_collection")
-def test_a_link_without_a_checksum_that_is_cut_leads_to_no_shorter_name(owner):
-    paths = [str(put(owner.folder / name, {"index": name.encode()})) for name in ("box1", "box10")]
-    catalogue = owner.do("publish", paths=paths, title="Harbour")["link"]
-    [meant] = (one["link"] for one in owner.call("search")["collections"] if one["name"] == "box10")
-    whole = as_printed_by_0_2(
-        Citation.find(owner.call("cite", link=meant, catalogue=catalogue, name="box10"))
-    )
-    with contextlib.suppress(Refused):
-        assert owner.call("resolve", link=whole[:-1])["link"] == meant
 
 
 def test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares(owner, voices):

@@ -42,14 +42,15 @@ class ListedCollection:
     catalogue_key: bytes
     name: str
     id: str = ""  # In hexadecimal. It tells the collection from another that has since been given its name.
+    has_checksum: bool = field(default=True, compare=False)  # Whether the link that it was read from had one.
 
     def __str__(self) -> str:
         return self.link_to("")
 
     def link_to(self, place: str) -> str:
         names = f"/{_encoded(self.name)}{place}"
-        body = self.catalogue_key + names_checksum(unquote(names)) + bytes.fromhex(self.id)
-        return format_uri(COLLECTION_URI_PREFIX, body) + names
+        checked = names_checksum(unquote(names)) + bytes.fromhex(self.id) if self.has_checksum else b""
+        return format_uri(COLLECTION_URI_PREFIX, self.catalogue_key + checked) + names
 
 
 @dataclass(frozen=True, slots=True, repr=False)
@@ -144,5 +145,6 @@ def _parse_names(target: ShareUri | bytes, text: str) -> Citation:
         return Citation(target, "/".join(names) or None, start)
     if not names:
         raise ValueError("this link lacks the collection's name at its end; copy the whole of it again")
-    listed = ListedCollection(target[:_CATALOGUE_KEY_SIZE], names[0], target[_ID_OFFSET:].hex())
+    key, has_checksum = target[:_CATALOGUE_KEY_SIZE], len(target) > _CATALOGUE_KEY_SIZE
+    listed = ListedCollection(key, names[0], target[_ID_OFFSET:].hex(), has_checksum)
     return Citation(listed, "/".join(names[1:]) or None, start)

@@ -2,8 +2,10 @@
 
 import contextlib
 import math
+from collections.abc import Sequence
 from functools import partial
 
+from lanternfish.archive.catalogue import CatalogueEntry
 from lanternfish.archive.pointer import CatalogueUri, format_version_date
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.events import LinkResolved
@@ -17,9 +19,11 @@ from lanternfish.library.validation import format_as_sentence
 from lanternfish.manifest.citation import UNCLEAR_END_MESSAGE, Citation, ListedCollection
 from lanternfish.manifest.names import composed, shown
 from lanternfish.runtime.errors import Refused
+from lanternfish.store.selection import join_truncated
 
 # After this long without word of a catalogue, the edition that is held already is used.
 HELD_EDITION_PATIENCE_S = 30.0
+MAX_CANDIDATES_SHOWN = 5
 
 
 async def resolve_link(client: TaskContext, cited: Citation, patience: float | None) -> LinkResolved:
@@ -108,4 +112,21 @@ def find_listed(
                 f"{notice} That edition lists no collection named '{shown(name)}'. Try again later."
             )
         raise Refused(f"The catalogue {uri.fingerprint} lists {fault} named '{shown(name)}'. {advice}.")
-    return found.pop()
+    meant, link = found.pop()
+    if isinstance(listed := meant.collection, ListedCollection) and not listed.has_checksum:
+        _refuse_if_perhaps_cut(uri, meant, listed.name, items)
+    return meant, link
+
+
+def _refuse_if_perhaps_cut(
+    uri: CatalogueUri, meant: Citation, name: str, items: Sequence[CatalogueEntry]
+) -> None:
+    """A link of 0.2.0 that has lost the end of `box10` is the link of `box1`, letter for letter."""
+    alike = [one for one in items if composed(one.lasting_name).startswith(composed(name))]
+    if alike[1:] and not (meant.path or meant.start):
+        alike.sort(key=lambda one: len(one.lasting_name))
+        links = [str(ListedCollection(uri.key, one.lasting_name, one.id or "")) for one in alike]
+        raise Refused(
+            "This link is of an early kind, which does not show whether its end has been cut off. Use that of"
+            f" the collection which you mean: {join_truncated(links, MAX_CANDIDATES_SHOWN, ' or ')}"
+        )
