@@ -28,5 +28,5 @@ An earlier try waited in vain for the restarted relay to carry 200 kB. The secon
 tenth of the others' speed. So no daemon has yet been killed while its relay had circuits to drain. Under Wine, the relay also started, stopped,
 and ended with its daemon.
 
-**Left.** Other homes and machines on the same line cannot be seen. Hidden seeding is allowed as soon as the relay has stopped, although
-old lists still show the address. The total carried starts again with the relay. The page does not offer UPnP.
+**Left.** Other homes and machines on the same line cannot be seen. Hidden seeding [waits for the owner's word](bugs/hidden_seeding_follows_a_relay_at_once.md) after
+the relay has stopped. The total carried starts again with the relay. The page does not offer UPnP.

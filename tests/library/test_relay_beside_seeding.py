@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.library.library import Library
 from lanternfish.library.restores import confirm_home
 from lanternfish.library.volunteering import Volunteer, load_terms, store_terms
@@ -30,3 +31,16 @@ def test_a_home_that_is_made_a_hidden_one_seeds_nothing_beside_its_relay(tmp_pat
     change_kind(home, "hidden")
     with pytest.raises(Refused, match="runs a relay"):
         offer(put(tmp_path / "testimony", {"a": b"testimony"}), home)
+
+
+@pytest.mark.parametrize("has_shared", [False, True])
+def test_a_home_whose_relay_has_joined_a_network_seeds_hidden_only_on_its_owners_word(tmp_path, has_shared):
+    home, testimony = Home(tmp_path / "home"), put(tmp_path / "testimony", {"a": b"testimony"})
+    if has_shared:
+        offer(put(tmp_path / "leaflets", {"a": b"leaflet"}), home.path, public=True)
+        change_kind(home.path, "hidden")
+    home.of_own_relay.open_saved_state("relay").save_at_once(SAVED_CONSENSUS_KEY, b"a list")
+    with pytest.raises(Refused, match=r"has run a relay.*delete .*relay\.db"):
+        offer(testimony, home.path)
+    (home.of_own_relay.path / "relay.db").unlink()
+    offer(testimony, home.path)

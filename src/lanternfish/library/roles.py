@@ -7,7 +7,8 @@ damage to the database, and needs no room on a full disk. Until then, a request 
 for as long as it lasts.
 
 A relay's address is listed, and anybody can load it and see whether a hidden seeder slows down. So a home
-that has seeded hidden runs no relay, and one that runs a relay does not seed hidden.
+that has seeded hidden runs no relay, and one that runs a relay does not seed hidden. Nor does one that has
+run a relay, until its owner says that the address has changed, since anybody may have kept a list.
 """
 
 import contextlib
@@ -50,6 +51,10 @@ RELAY_IN_HIDDEN_HOME_MESSAGE = (
 HIDDEN_BESIDE_RELAY_MESSAGE = (
     "This home runs a relay, whose public address could give away who shares these files. Stop the relay"
     " first, in the page's Settings if it was started there, or share publicly."
+)
+HIDDEN_AFTER_RELAY_MESSAGE = (
+    "This home has run a relay, whose address is still in old lists, and could give away who shares these"
+    " files. Share publicly, or wait until this computer has another address. Then delete {}, and try again."
 )
 
 
@@ -143,6 +148,8 @@ class SeedingRoles:
         is_hidden = wanted == "hidden" and not files[other].exists()
         if is_hidden and (self.is_claimed_in_home("relay") or self._home.runs_relay()):
             raise Refused(HIDDEN_BESIDE_RELAY_MESSAGE)
+        if is_hidden and (state := self._home.state_of_former_relay(since=files[wanted])):
+            raise Refused(HIDDEN_AFTER_RELAY_MESSAGE.format(state))
         if not kind_of_home(self._home):
             kind = _visibility_so_far(choices := self._read_choices())
             for id, transfer in choices.transfers.items() if kind is None else ():

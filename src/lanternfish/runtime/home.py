@@ -169,6 +169,15 @@ class Home:
         is_wanted = (self.path / VOLUNTEER_FILE_NAME).exists()
         return is_wanted or self.is_role_locked("relay") or self.of_own_relay.is_role_locked("relay")
 
+    def state_of_former_relay(self, since: Path) -> Path | None:
+        """Returns the database of a relay of this home that has joined a network since a file was made."""
+        made = since.stat().st_mtime_ns if since.exists() else 0
+        for path in (home.path / "relay.db" for home in (self, self.of_own_relay)):
+            has_run = path.exists() and path.stat().st_mtime_ns >= made
+            if has_run and SavedState(path).read_value(SAVED_CONSENSUS_KEY):
+                return path
+        return None
+
     def open_saved_state(self, role: str) -> SavedState:
         return SavedState(self.ensure_folder() / f"{role}.db")
 
