@@ -22,4 +22,13 @@ An independent tester of the fix showed the refusal in such a home. A file that 
 only its own file, so a forged history gains nothing. An invitation has no room for the history, and is still refused until the home has run once.
 
 **Test.** `test_a_home_that_was_off_through_two_changes_accepts_the_current_file`.
-What is still open is shown by the strict expected failure `test_a_home_that_was_off_through_two_changes_accepts_a_file_that_names_no_earlier_set`.
+
+## A file that names no earlier set
+
+Such a home cannot tell that file, or an invitation, from another network's. It used to say that it was one, and advised leaving. It now says only that
+the directories differ, and how to catch up, after which the file is accepted.
+
+**Test.** `test_a_file_that_names_no_earlier_set_is_not_called_anothers_before_the_home_has_caught_up`.
+
+**Failed attempts.** Two were rejected unbuilt. Going on with the home's own file would share on a network that the user may not have meant. Catching up before
+the refusal would have a mistyped command contact a network that it did not name, and wait for it.

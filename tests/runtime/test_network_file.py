@@ -179,6 +179,19 @@ def test_a_home_that_was_off_through_two_changes_accepts_the_current_file(tmp_pa
     assert network_for_user(home, Network.parse(current.to_toml())) == NETWORK
 
 
+def test_a_file_that_names_no_earlier_set_is_not_called_anothers_before_the_home_has_caught_up(tmp_path):
+    remember_network(home := Home(tmp_path), NETWORK)
+    save_list(home)
+    second, third = map(network_of, ("abd", "ade"))
+    with pytest.raises(Refused, match="If they have replaced your network's"):
+        network_for_user(home, third)
+    held = consensus_of([], successor=second)
+    save_list(
+        home, consensus_of([], held.serial + 600, by="abd", network=second, successor=third, after=held)
+    )
+    assert network_for_user(home, third) == NETWORK
+
+
 def create_file(tmp_path, names, replaces=None):
     options = [f"--directory={member}" for member in network_of(names).authorities]
     if replaces is not None:

@@ -16,12 +16,17 @@ from lanternfish.library.validation import errors_as_refusals, format_as_sentenc
 from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, mentions_scheme
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME
-from lanternfish.runtime.network_file import is_network_of_home, load_network_file, remembered_network
+from lanternfish.runtime.network_file import (
+    CATCH_UP_ADVICE,
+    is_network_of_home,
+    load_network_file,
+    remembered_network,
+)
 from lanternfish.system.text import decode_leniently
 
 OTHER_NETWORK_MESSAGE = (
-    "This invitation is to another network than the one that you have joined, so nothing was changed."
-    " Use another home for it, or stop Lanternfish and run `lanternfish join --leave-network`."
+    f"This invitation has other directories than this home knows, so nothing was changed. {CATCH_UP_ADVICE}"
+    " For another network, use another home, or stop Lanternfish and run `lanternfish join --leave-network`."
 )
 
 

@@ -16,6 +16,11 @@ from lanternfish.system.text import decode_leniently
 # The network file shipped with an installer, used when the home folder has none.
 BUNDLED_NETWORK_FILE_PATH = Path(sys.prefix, NETWORK_FILE_NAME)
 MAX_NETWORK_FILE_BYTES = 1 << 16
+# A home that has been away cannot tell its own network's later directories from those of another network.
+CATCH_UP_ADVICE = (
+    "If they have replaced your network's, let the home learn of that: run `lanternfish daemon` for a few"
+    " minutes, without naming a network, and try again."
+)
 
 
 def require_network(network: Network | None) -> Network:
@@ -64,8 +69,8 @@ def network_for_user(home: Home, named: Network) -> Network:
         return named
     if not is_network_of_home(home, own, named):
         raise Refused(
-            "This home is on another network than the one that was named. Use another home for that one,"
-            " with --home, or move this one with `lanternfish join --leave-network INVITATION`."
+            f"The named file has other directories than this home knows. {CATCH_UP_ADVICE} For another"
+            " network, use another home, with --home, or run `lanternfish join --leave-network INVITATION`."
         )
     return named if adds_addresses(home, own, named) else own
 
