@@ -16,7 +16,11 @@ was only cited from visitors.
 
 **Homes of release 0.2.0** did not record why they followed a catalogue, so a gateway offers theirs only once the subscription is repeated. At first such a home
 was known by its format, which is raised before the records are converted. A crash or a full disk between the two therefore left everything on offer. It is now known
-by its stamp, which changes in the same transaction as the records (`tests/upgrade/test_cited_catalogues.py`). A home that has since run 0.3.0 [cannot be
-told](../known-defects.md#b22-a-home-that-has-run-both-earlier-releases) from one that began there.
+by its stamp, which changes in the same transaction as the records (`tests/upgrade/test_cited_catalogues.py`). A home that has since run 0.3.0 cannot be
+told from one that began there, so a home that comes from 0.3.0 is now treated alike. Its gateway offers only its own catalogue and its mirrors' until then.
+
+**Open** in a home that has run 0.2.0, 0.3.0 and 0.4.0 in turn. Release 0.4.0 rewrote every row, and stored a repeated subscription just as an inherited one, so that
+home is the same as one that began at 0.4.0. The only cure is to empty every gateway at its upgrade, which we have not done: such a gateway has been showing its
+operator those catalogues for two releases.
 
 **Failed attempts.** None.

@@ -1,4 +1,7 @@
-"""Release 0.2.0 did not record whether a catalogue was followed only because a lasting link was opened."""
+"""Release 0.2.0 did not record whether a catalogue was followed only because a lasting link was opened.
+
+A home of 0.3.0 may have run that release.
+"""
 
 import pytest
 
@@ -13,8 +16,9 @@ def offered(choices):
     return [link for link in choices.catalogues if not Gate(choices).why_withheld(Edition(link), "visitors")]
 
 
-def test_a_gateway_offers_such_a_catalogue_only_once_the_subscription_is_repeated(tmp_path):
-    [link] = (choices := upgraded_choices("a58953ad", "reader", tmp_path)).catalogues
+@pytest.mark.parametrize("commit", ["a58953ad", "fc2e646a"])
+def test_a_gateway_offers_such_a_catalogue_only_once_the_subscription_is_repeated(tmp_path, commit):
+    [link] = (choices := upgraded_choices(commit, "reader", tmp_path)).catalogues
     assert choices.catalogues[link].document and not offered(choices)
     home = Home(tmp_path / "reader/home")
     assert not offered(Library(home, for_daemon=True).database.choices)
@@ -30,7 +34,10 @@ def test_nor_after_an_upgrade_that_was_cut_short_once_the_home_had_its_new_forma
 
 
 @pytest.mark.parametrize(
-    ("commit", "person"), [("a58953ad", "keeper"), ("3331745e", "reader"), ("fc2e646a", "reader")]
+    ("commit", "person"),
+    [("a58953ad", "keeper"), ("3331745e", "reader"), ("fc2e646a", "keeper"), ("55dfe400", "reader")],
 )
 def test_a_mirrored_catalogue_and_other_releases_subscriptions_stay_on_offer(tmp_path, commit, person):
-    assert offered(upgraded_choices(commit, person, tmp_path))
+    unpack(commit, tmp_path)
+    Library(home := Home(tmp_path / person / "home"))  # Any command may be the first.
+    assert offered(Library(home, for_daemon=True).database.choices)

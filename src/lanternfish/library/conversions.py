@@ -80,6 +80,10 @@ def marked_as_current(record: dict[str, Any]) -> dict[str, Any]:
     return record | {_COUNT_FIELD: len(CONVERSIONS)}
 
 
+def predates_format_6(record: dict[str, Any]) -> bool:
+    return bool(record.get(_COUNT_FIELD, 0) <= CONVERSIONS.index(_give_each_collection_one_place))
+
+
 def convert(tables: PlainTables) -> bool:
     """Applies to each record the conversions that it lacks, and returns whether any did."""
     was_outdated = False

@@ -355,8 +355,12 @@ class Database:
             if whole != {*self._tables()}:
                 raise _Damaged("a record is damaged")
             choices = replace(choices, **records)
-            if stamp.is_of_format_4:  # In release 0.2.0, opening a lasting link subscribed to its catalogue.
-                choices.doubt_subscriptions()
+            # In format 4, opening a lasting link subscribed to its catalogue. Format 5 kept no sign of that.
+            if stamp.is_of_format_4 or (
+                is_outdated and stamp.serial and rows.has_subscriptions_of_format_5(connection)
+            ):
+                (everything := self._with_daemon_transfers(choices, connection)).doubt_subscriptions()
+                choices.catalogues.update(everything.catalogues)
                 is_outdated = True
         self.guard.examine(
             stamp, self._with_daemon_transfers(choices, connection) if stamp == FIRST_STAMP else choices

@@ -20,7 +20,7 @@ import msgspec
 
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.conversions import PlainTables, convert, marked_as_current
+from lanternfish.library.conversions import PlainTables, convert, marked_as_current, predates_format_6
 from lanternfish.library.stamps import FIRST_STAMP, Stamp
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption
 
@@ -143,6 +143,11 @@ def read_tables(connection: sqlite3.Connection, tables: Iterable[str]) -> Conten
     records = {table: _typed(plain, table) for table in checksums}
     whole = {table for table in whole if len(records[table]) == len(plain[table])}
     return Contents(records, checksums, whole, is_outdated)
+
+
+def has_subscriptions_of_format_5(connection: sqlite3.Connection) -> bool:
+    rows = (_decode(row, "catalogues") for (row,) in connection.execute("SELECT record FROM catalogues"))
+    return any(found and predates_format_6(found[1]) for found in rows)
 
 
 def _typed(plain: PlainTables, table: str) -> dict[str, Any]:
