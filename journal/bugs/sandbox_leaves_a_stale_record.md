@@ -44,8 +44,19 @@ that it cannot link to. Its backups are then held.
 **Failed attempts.** We wrote "no link, no witness" again, and dropped it. It holds every restore on exFAT or from a btrfs snapshot, which
 `test_restores_on_disks.py` forbids, and does nothing for a home that is restored into its sandbox.
 
+## A container that hides the record
+
+**How it showed.** By reading. A home without the link, as on FAT or in a subvolume, excluded a file in a container that hides the folder above it. A backup that was
+confirmed outside was believed, and served the file.
+
+**Fix.** The record says whether its home had the link. If not, it cannot show that it is the newest. The backup still takes on its restrictions, but its links are held
+unless it is confirmed with `--up-to-date`.
+
+**Test.** `test_a_backup_is_held_if_its_home_could_have_changed_where_its_record_was_hidden`, and `test_restores_on_disks.py` on exFAT and btrfs.
+
+**Cost.** Such a restore needs the flag, or its folders must be shared again. The record is written twice when the link is made.
+
 ## What cannot be known
 
-A container may hide the folder above the home. Without the link, the home there is the same as one that has moved to another computer,
-and the record is the same as one whose home has not run since. The first cannot name a file to delete, or see that it has gone. To ask at the
-second would hold every restore. This is the case of any copy that is used elsewhere: its changes never reach the original's record.
+A copy of the home may be used in such a container, or on another computer. Its changes never reach the original's record, which is then the same, byte for byte, as one
+whose home has not run since. Only holding every restore would cover that, and would end the promise that a home goes on beside its record.

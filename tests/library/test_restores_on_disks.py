@@ -16,6 +16,7 @@ import pytest
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles
 from lanternfish.library.restores import confirm_home, describe_home
+from lanternfish.library.rollback import WITNESS_FILE
 from lanternfish.runtime import Home, Refused
 from tests.library.rig import share
 from tests.store.rig import put
@@ -78,6 +79,7 @@ def restore(root, way, full_at):
     daemon = Library(Home(place / "home"), for_daemon=True)
     for name in "maps", "voices":
         share(daemon, root / name)
+    has_hard_link = (place / "home" / WITNESS_FILE).exists()
     sh(back_up, place, backups)
     exclusion, is_excluded = ExcludeFiles(str(root / "voices"), ["names"]), False
     with step("exclusion"):
@@ -89,15 +91,17 @@ def restore(root, way, full_at):
         Library(Home(place / "home"), for_daemon=True)
     daemon = Library(Home(place / "home"), for_daemon=True)
     is_noticed = not describe_home(daemon).confirmed
+    would_be_held = all(one.stopped for one in describe_home(daemon).transfers)
     with step("confirmation"):
-        confirm_home(daemon)
-    confirm_home(daemon)
+        confirm_home(daemon, up_to_date=not has_hard_link)
+    confirm_home(daemon, up_to_date=not has_hard_link)
     served = [
         Path(link.root).name
         for link in daemon.database.choices.links_to_serve.values()
         if not link.exclusions.excludes(("names",))
     ]
     shutil.rmtree(place)
+    assert would_be_held != has_hard_link
     return {"is_noticed": is_noticed, "served": served}
 
 

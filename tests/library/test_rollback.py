@@ -282,6 +282,20 @@ def test_a_sandboxed_home_stops_while_it_cannot_reach_its_witness(tmp_path, fold
         assert after_confirming(come_back(backup, home)) == (True, ["a", "b"])
 
 
+@pytest.mark.parametrize("up_to_date", [False, True])
+def test_a_backup_is_held_if_its_home_could_have_changed_where_its_record_was_hidden(
+    tmp_path, folder, up_to_date
+):
+    with without_hard_links():
+        offer(folder, home := tmp_path / "home")
+        backup = copy_of(home, tmp_path / "backups/home")
+        with mock.patch("lanternfish.library.rollback.is_mounted_volume", return_value=True):
+            if not up_to_date:
+                exclude(home, folder, "a")
+        confirm_home(library := Library(Home(put_back(backup, home))), up_to_date=up_to_date)
+    assert bool(library.database.choices.record_at(folder).copy_hold) != up_to_date
+
+
 def test_so_does_one_that_is_restored_into_its_sandbox(home, folder, backup):
     with in_a_sandbox(put_back(backup, home)):
         see_it_stop_and_delete_the_witness(home, folder)

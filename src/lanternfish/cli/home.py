@@ -34,7 +34,7 @@ def show(common: CommonOptions) -> None:
 
 @home.command()
 @click.option("--yes", is_flag=True, help="Do not ask, even at a terminal.")
-@click.option("--up-to-date", is_flag=True, help="It lacks no later exclusion, so need not doubt new files.")
+@click.option("--up-to-date", is_flag=True, help="It lacks no later exclusion, so need not doubt its files.")
 @common
 def confirm(common: CommonOptions, yes: bool, up_to_date: bool) -> None:
     """Let a copied or restored home go on with what it holds."""

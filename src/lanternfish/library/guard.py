@@ -25,8 +25,8 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import VOLUNTEER_FILE_NAME, Home
 
 TRUST_FILE = "exclusions.trusted"  # Has the epoch for which a record has vouched after a restore.
-# Marks a home that is too old to show whether it is a backup. Its confirmation holds it as one, unless its
-# owner says that it is up to date.
+# Marks a home that is too old to show whether it is a backup, or whose record may have missed changes. Its
+# confirmation holds its links, unless its owner says that it is up to date.
 UNPROVEN_FILE = "exclusions.unproven"
 
 
@@ -122,7 +122,10 @@ class CopyGuard:
             and all(one.standing != "confirmed" for one in list_stamps(home))
             and earlier_homes.may_be_original(home, draft)
         )
-        if may_be_upgrade and not (home.path / UNPROVEN_FILE).exists():
+        is_unwitnessed = is_vouched_for and not any(
+            one.epoch == self.stamp.epoch and one.is_witnessed for one in records
+        )
+        if (may_be_upgrade or is_unwitnessed) and not (home.path / UNPROVEN_FILE).exists():
             home.write_file_atomically(UNPROVEN_FILE, "")
         self._mark_later_inventories(draft, records)
         rollback.take_on_restrictions(draft, records, doubted=were_exclusions_lost)

@@ -16,7 +16,8 @@ same is retired, by dropping PLACE from its name, until it can be written. If it
 home begins a new epoch, and spoils the record's witness. That is an empty file beside the record, with a
 second name inside the home, so that even a service which may write only to its home can reach it. A record
 vouches only while its witness is empty. A home that can reach neither file commits no change until its
-owner has deleted the witness. Every function here blocks.
+owner has deleted the witness. A home without that second name may have changed where its record was hidden,
+so the record is enough only if the owner says that the copy is up to date. Every function here blocks.
 """
 
 import contextlib
@@ -110,6 +111,7 @@ class Record(msgspec.Struct, frozen=True):
     followed: frozenset[str] | None = None  # Hashes of the subscribed catalogues' links, unless not known.
     fetched: frozenset[str] | None = None  # Likewise, of the downloads that are not paused.
     listed: frozenset[str] | None = None  # The keys of that edition's paths, if this home signed it.
+    is_witnessed: bool = True  # Whether the home had a second name for the witness, wherever it might run.
     # Every collection that the home has listed, with only its place and the names in its lasting links.
     cited: tuple[PublishedCollection, ...] = ()
 
@@ -336,16 +338,21 @@ class RecordFiles:
         try:
             if self._earlier() != own:
                 self._home.write_file_atomically(PLACE_FILE, json.dumps(str(own)))
-            record = replace(record, outlived=copies)
-            if not (path.exists() and self._saved == (record, *_version_of(path))):
-                self._write(path, record)
-                self._saved = record, *_version_of(path)
+            self._write_if_changed(path, record := replace(record, outlived=copies))
             for one in *outdated, self.retired:
                 one.unlink(missing_ok=True)
             self._renew_witness(_witness_of(path))
+            self._write_if_changed(path, record)  # The witness may have gained its second name.
         except (OSError, Refused):
             return False
         return True
+
+    def _write_if_changed(self, path: Path, record: Record) -> None:
+        is_witnessed = LOCAL_DISK.is_same_file(_witness_of(path), self._home.path / WITNESS_FILE)
+        record = replace(record, is_witnessed=is_witnessed)
+        if not (path.exists() and self._saved == (record, *_version_of(path))):
+            self._write(path, record)
+            self._saved = record, *_version_of(path)
 
     def retire(self) -> bool:
         """Retires the home's record. Returns False if it may still vouch."""
