@@ -31,4 +31,8 @@ error again. Now an acceptance or a share is refused if it cannot read or delete
 **A `.lanternfish` further up, which the account may not even list.** Refusing there outright would let any account's private download folder block
 every share below it, for good. So a repair also holds a lock on one byte of the path that it repairs, and an account that finds the folder closed tests
 that lock. It is refused only while the repair lives (`test_a_closed_working_folder_stops_only_what_a_living_repair_concerns`). The lock names no files, so
-the refusal covers the whole path. Windows cannot lock a folder, and a network disk does not pass a folder's lock on, so there this remains a limit.
+the refusal covers the whole path. Windows cannot lock a folder, and a network disk does not pass a folder's lock on, so there the repair itself gives way.
+On a network disk, and off Linux, it replaces nothing while its `.lanternfish` is closed to accounts that the files are open to, and says which folder to open
+(`test_on_a_network_disk_a_repair_needs_a_working_folder_that_the_files_users_can_list`). The fetched pieces are kept for the next confirmation. On Windows only a folder
+that is its owner's alone is recognised, and not one whose access list merely names fewer people. Letting consent lapse after a minute was rejected unbuilt, since it
+leaves that minute open, and a large file takes longer to verify.

@@ -21,3 +21,12 @@ redacted folder.
 date looks like a change of time zone, and, by a second `get`, one of a file with another hard link. An edit in place that keeps size and
 date is still open, as is a running seeder's restoring of a linked file. [The attempts](../files-in-doubt.md#signs-of-a-write) are
 recorded, and `tests/archive/test_edits_that_look_like_rot.py` has the tests and the expected failure.
+
+**By the difference.** A check, scheduled or not, now compares the file with its original once that has arrived (`archive/hidden_edits.py`). If the
+change time allows a write, and some sector differs in more than one byte but has not been wholly replaced, nothing is repaired. The file then counts
+as edited, for `get` and a seeder too (`test_a_check_undoes_no_redaction_in_place_but_repairs_a_bad_sector`). A wrong guess costs a plan, and lets
+`--accept` take that file. The comparison reads both files once.
+
+Still open are an edit of one byte or of whole sectors, and any edit in place that `get` or a seeder meets before a check does, since those set the
+file aside before they have the original. The change time alone would cover them. It was not built again: a test from outside the kernel can make rot
+only by writing, so the repair of rot (P55) could no longer be shown on real processes.

@@ -118,3 +118,19 @@ def test_the_note_of_a_repair_that_has_died_stops_nobody(library, own, colleague
     confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)._consent._held.close()
     failing(monkeypatch, "remove", errno.EACCES)
     assert share(colleague, own) and [*own.parent.glob(".lanternfish/consent-*")]
+
+
+@linux_only
+def test_on_a_network_disk_a_repair_needs_a_working_folder_that_the_files_users_can_list(
+    tmp_path, library, own, seeder, monkeypatch
+):
+    (table := tmp_path / "mounts").write_text(f"server:/archive {tmp_path} nfs4 rw 0 0\n")
+    monkeypatch.setattr("lanternfish.store.mounts._MOUNTS", table)
+    own.chmod(0o775)
+    (folder := own.with_name(".lanternfish")).mkdir(exist_ok=True)
+    folder.chmod(0o700)
+    with pytest.raises(StoreError, match="could not stop this repair"):
+        fetch_repairs(confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING), seeder)
+    assert contents(own / "inner")["tape"] == b"redacted since"
+    folder.chmod(0o755)
+    assert fetch_repairs(confirmed(library, own, EVERYTHING), seeder)[0]["files"] == ["inner/tape"]

@@ -61,6 +61,28 @@ def test_an_edit_of_a_download_is_not_undone_unasked(library, maps, change):
     assert verify(library, maps) and contents(maps) == TWO.files
 
 
+def overwrite(path, content):
+    before = path.stat()
+    with open(path, "r+b") as file:
+        file.write(content)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def test_a_check_undoes_no_redaction_in_place_but_repairs_a_bad_sector(library, maps):
+    large = max(TWO.files, key=lambda name: len(TWO.files[name]))
+    overwrite(maps / large, bytes(512))
+    assert verify(library, maps) and contents(maps) == TWO.files
+    overwrite(maps / large, b"[redacted]")
+    edited = contents(maps)
+    with pytest.raises(StoreError, match="seems to have been edited"):
+        verify(library, maps)
+    assert not verify(library, maps)
+    with pytest.raises(StoreError, match="was left as it is"):
+        get(maps.parent, TWO)
+    assert contents(maps) == edited
+    assert verify(library, maps, only=(large,), confirm=(plan_of(library, maps, (large,))["code"],))
+
+
 def test_an_edit_that_has_the_inode_number_of_a_replaced_file_is_not_undone(library, tmp_path, monkeypatch):
     generations = {}
     monkeypatch.setattr(system, "inode_generation", lambda path: generations.get(path.lstat().st_ino, 1))

@@ -8,6 +8,7 @@ itself, for accounts that may not list that folder. Everything here blocks.
 
 import contextlib
 import os
+import stat
 from collections.abc import Callable, Iterable
 from functools import cache
 from pathlib import Path
@@ -17,6 +18,7 @@ from lanternfish.archive.repair import working_folder_of
 from lanternfish.manifest import shown
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, SharedPath, StoreError, join_manifest_path
 from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
+from lanternfish.store.mounts import may_be_remote
 from lanternfish.store.removal import delete_working_files, remove_if_empty
 from lanternfish.store.source import CONSENT_NOTE_PREFIX
 
@@ -31,7 +33,7 @@ class RepairConsent:
         folder = working_folder_of(root)
         self._note = folder / f"{CONSENT_NOTE_PREFIX}{os.urandom(8).hex()}"
         self._has_made_folder = not LOCAL_DISK.stat(folder)
-        self._failure: OSError | None = None
+        self._failure: OSError | StoreError | None = None
         self._held = contextlib.ExitStack()
         self._held.callback(system.mark_path(root, _WAITING_REPAIR))
         subject = self._name_of(root)
@@ -39,6 +41,11 @@ class RepairConsent:
             LOCAL_DISK.make_folder(folder)
             LOCAL_DISK.write(self._note, 0, subject, len(subject))
             self._held.callback(system.hold_file(self._note))
+            if _is_hidden_from_other_users(folder, root):
+                self._failure = StoreError(
+                    f"other accounts can use {shown(root)}, but could not stop this repair, so nothing was"
+                    f" repaired; let them list {shown(folder)}, and confirm again"
+                )
         except OSError as error:  # The check itself needs no disk that can be written to.
             self._failure = error
 
@@ -64,6 +71,14 @@ class RepairConsent:
     def _name_of(self, place: Path) -> bytes:
         """It is relative, since another computer may have the disk mounted elsewhere."""
         return os.fsencode(place.relative_to(self._note.parent.parent).as_posix())
+
+
+def _is_hidden_from_other_users(folder: Path, root: Path) -> bool:
+    """Whether somebody who uses the files might see neither the note, nor the mark of another computer."""
+    if not (root.exists() and may_be_remote(root)):
+        return False
+    is_narrower = root.stat().st_mode & ~folder.stat().st_mode & (stat.S_IRGRP | stat.S_IROTH)
+    return bool(is_narrower) or (system.is_owner_only(folder) and not system.is_owner_only(root))
 
 
 def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -> None:

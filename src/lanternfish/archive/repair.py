@@ -23,6 +23,7 @@ from lanternfish.archive.downloads import (
     real_path_of,
     record_folder_of,
 )
+from lanternfish.archive.hidden_edits import refuse_to_undo_hidden_edits
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
@@ -288,6 +289,10 @@ class CollectionRepair:
             raise StoreError(
                 "the fetched files were deleted meanwhile, so nothing was repaired; verify again"
             )
+        if saved := download_saved_at_path(self._checked.path):
+            fetched = {one: mended.path_of(file) for file, one in versions_in(real, files).items()}
+            own = versions_in(saved, saved.files).items()
+            refuse_to_undo_hidden_edits(saved, {file: fetched[one] for file, one in own if one in fetched})
         for file in files:
             lost = [*takewhile(lambda folder: not LOCAL_DISK.stat(folder), real.path_of(file).parents)]
             make_folders(self.disk, real.path_of(file).parent, inside=self._staging.parent)

@@ -13,7 +13,7 @@ import struct
 import sys
 from array import array
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 
@@ -110,6 +110,18 @@ class ModificationTimes:
             return True
         drift = self._drift(file, entry)
         return any(drift) and 0 < self._drifts[0, False] >= self._drifts[drift]
+
+    def may_be_written(self, path: Path, entry: FileStat) -> bool:
+        """Whether a saved file's change time allows that it has been written since it was saved."""
+        identity = self._disk.inode_and_ctime(path)
+        return not (self._saved and identity[1] < self._saved.modified and reports_writes(entry, identity))
+
+    def record_as_edited(self, files: Iterable[int]) -> None:
+        """Makes these files look edited from now on, by recording dates that they do not have."""
+        numbers = bytearray(self._stored)
+        for file in files:
+            _NUMBER.pack_into(numbers, self._offsets(file)[0], self._recorded(file)[0] - 1)
+        store_record(self._disk, self._path, bytes(numbers))
 
     def is_outdated(self, file: int, entry: FileStat) -> bool:
         """Whether a saved file's record should be renewed if the file is intact."""

@@ -9,6 +9,7 @@ from pathlib import Path
 from lanternfish.store.disk import LOCAL_DISK
 
 _MOUNTS = Path("/proc/self/mounts")
+_REMOTE_KIND = re.compile(rb"nfs4?|cifs|smb3|9p|afs|ceph|gfs2|ocfs2|lustre|virtiofs|fuse(\..*)?")
 
 
 def mount_point(path: Path) -> str:
@@ -28,6 +29,17 @@ def is_mount_point(path: Path) -> bool:
 def is_mounted_volume(real: Path) -> bool:
     """Whether another file system is mounted on a path. A btrfs subvolume only looks like one."""
     return os.path.ismount(real) and (not (listed := _listed()) or str(real) in listed)
+
+
+def may_be_remote(path: Path) -> bool:
+    """Whether other computers may have this path's disk mounted too. Only Linux can rule that out."""
+    try:
+        lines = [line.split(b" ") for line in _MOUNTS.read_bytes().splitlines()]
+    except FileNotFoundError:
+        return True
+    point = mount_point(path)
+    kinds = [kind for _, at, kind, *_ in lines if _unescaped(at) == point]
+    return not kinds or bool(_REMOTE_KIND.fullmatch(kinds[-1]))
 
 
 def contains_mount_point(path: Path) -> bool:
@@ -74,5 +86,8 @@ def _listed() -> set[str]:
 
 @functools.lru_cache(maxsize=1)
 def _points_in(table: bytes) -> set[str]:
-    points = (line.split(b" ")[1] for line in table.splitlines())
-    return {os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), p)) for p in points}
+    return {_unescaped(line.split(b" ")[1]) for line in table.splitlines()}
+
+
+def _unescaped(point: bytes) -> str:
+    return os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), point))
