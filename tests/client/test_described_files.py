@@ -161,3 +161,23 @@ def test_an_export_describes_a_file_whose_name_begins_with_a_space_and_no_other(
     owner.agree("publish", **terms, csv="folder,file,title\nmaps, quay.tif ,Quay\n")
     owner.agree("publish", **terms, csv=(exported := owner.call("export")))
     assert owner.call("export") == exported and '" scan.tif"' in exported and '"quay.tif"' in exported
+
+
+def test_an_export_with_separators_in_its_subjects_or_garbled_text_imports_unchanged(owner):
+    maps = put(owner.folder / "maps", {"quay.tif": b"quay", "bag-info.txt": "Title: Caf\ufffd\n".encode()})
+    about = {"subject": ["Shipping | Docks", "C:\\", "Smith, John; 1870", "a\\;b"], "creator": "Zo\ufffd"}
+    terms = {"paths": [str(maps)], "title": "Harbour"}
+    owner.agree("publish", **terms, descriptions={str(maps): about, str(maps / "quay.tif"): about})
+    before = owner.call("search")["collections"][0]["about"]
+    owner.agree("publish", **terms, csv=(exported := owner.call("export")))
+    assert (owner.call("export"), owner.call("search")["collections"][0]["about"]) == (exported, before)
+    with pytest.raises(Refused, match="not in UTF-8"):
+        owner.agree("publish", **terms, csv=exported.replace("Smith", "Sm\ufffdth"))
+
+
+def test_a_sheet_whose_heading_has_been_sorted_among_its_rows_imports_nothing(owner):
+    paths = [str(put(owner.folder / name, {"a": name.encode()})) for name in ("audio", "maps")]
+    terms = {"paths": paths, "title": "Harbour"}
+    with pytest.raises(Refused, match="Line 1: the row is above the heading"):
+        owner.agree("publish", **terms, csv="audio,Tapes\nfolder,title\nmaps,Maps\n")
+    owner.agree("publish", **terms, csv="maps,\nfolder,title\nmaps,Maps\n")

@@ -4,6 +4,7 @@ Such a text gets an apostrophe before it, which the programs leave alone, and wh
 """
 
 import re
+from collections.abc import Iterable
 
 _PLAIN_INTEGER = re.compile(r"0|[1-9][0-9]{0,10}")  # A longer one is saved with an exponent.
 _FORMULA_OR_TRUTH = re.compile(
@@ -24,6 +25,16 @@ def protected(text: str) -> str:
 
 def unprotected(cell: str) -> str:
     return cell.removeprefix("'") if _is_at_risk(cell) else cell
+
+
+def joined_subjects(subjects: Iterable[str]) -> str:
+    """Puts a backslash before each separator that is part of a subject."""
+    return "; ".join(re.sub("[;|]", r"\\\g<0>", one) + " " * one.endswith("\\") for one in subjects)
+
+
+def split_subjects(cell: str) -> list[str]:
+    subjects = (re.sub(r"\\([;|])", r"\1", one).strip() for one in re.split(r"(?<!\\)[;|]", cell))
+    return [*filter(None, subjects)]
 
 
 def _is_at_risk(text: str) -> bool:

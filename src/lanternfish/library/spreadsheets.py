@@ -5,7 +5,7 @@ import io
 import re
 import unicodedata
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import PurePath
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, DublinCore, dublin_core_element_for_label
 from lanternfish.archive.file_descriptions import decode_part
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.library.cells import protected, unprotected
+from lanternfish.library.cells import joined_subjects, protected, split_subjects, unprotected
 from lanternfish.library.database import Database
 from lanternfish.library.requests import CollectionDescription
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -80,12 +80,13 @@ def read_descriptions_from_csv(
     faults, line = [], start + 1
     try:
         for row in rows:
-            if "\N{REPLACEMENT CHARACTER}" in "".join(row):  # A program has garbled it.
+            if not {*_marks_of_garbled(map(unprotected, row))} <= {*" ".join(row).split()}:
                 faults.append(f"Line {line}: the text is not in UTF-8, so save the file as 'CSV UTF-8'")
                 if not columns:
                     break
             elif any(map(str.strip, row)) and not columns:
                 columns = _columns(row)
+                faults += _rows_above_heading(lines[:start], delimiter, columns.index(FOLDER), by_name)
             elif any(map(str.strip, row)):
                 try:
                     path, file, description, exported_as = _row(columns, row, by_name)
@@ -138,7 +139,7 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
         texts = {
             FOLDER: name if len(by_name[_spelling(name)]) == 1 else shown(listing.path),
             **about.specified_elements(),
-            "subject": "; ".join(about.subject or ()),
+            "subject": joined_subjects(about.subject or ()),
             COVER: listing.cover if item.cover else None,
         }
         untyped = (
@@ -149,7 +150,7 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
         rows.writerow(
             {
                 **{column: protected(cell or "") for column, cell in texts.items()},
-                FROM_FILES: " ".join(untyped),
+                FROM_FILES: " ".join([*untyped, *_marks_of_garbled(texts.values())]),
                 "link": item.link,
                 "lasting_link": ListedCollection(key, item.lasting_name, item.id or ""),
                 "files": item.files,
@@ -160,9 +161,22 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
         part = database.load_document(item.described.part) if item.described else None
         for file, about in decode_part(part).items() if part else ():
             cells = {FOLDER: texts[FOLDER], FILE: file, **about.specified_elements()}
-            cells["subject"] = "; ".join(about.subject or ())
-            rows.writerow({column: protected(cell or "") for column, cell in cells.items()})
+            cells["subject"] = joined_subjects(about.subject or ())
+            marks = {FROM_FILES: " ".join(_marks_of_garbled(cells.values()))}
+            rows.writerow({column: protected(cell or "") for column, cell in cells.items()} | marks)
     return "\N{BYTE ORDER MARK}" + text.getvalue()  # Without the mark, Excel assumes a code page.
+
+
+def _rows_above_heading(
+    lines: list[str], delimiter: str, column: int, by_name: dict[str, list[str]]
+) -> list[str]:
+    """A title may stand there, but a collection's row has got there by sorting, and would be passed over."""
+    rows = enumerate(csv.reader(lines, delimiter=delimiter), 1)
+    return [
+        f"Line {line}: the row is above the heading, so move the heading to the top"
+        for line, row in rows
+        if sum(map(bool, row)) > 1 and row[column:] and _spelling(unprotected(row[column]).strip()) in by_name
+    ]
 
 
 def _columns(row: list[str]) -> list[str]:
@@ -186,7 +200,7 @@ def _row(
     """Returns a row's collection, any file, its description, and the name in its lasting link."""
     if len(row) != len(columns):
         raise ValueError(f"the row has {len(row)} cells, and the heading has {len(columns)}")
-    if not {*REPORT_COLUMNS}.isdisjoint(columns):
+    if is_export := not {*REPORT_COLUMNS}.isdisjoint(columns):
         row = [cell and unprotected(cell) for cell in row]
     cells = [(column, cell) for column, cell in zip(columns, map(str.strip, row), strict=True) if cell]
     if any(not column for column, _ in cells):
@@ -206,6 +220,9 @@ def _row(
     description = replace(
         CollectionDescription.from_labels(cells), cover=(cover and cover.replace("\\", "/")) or None
     )
+    if is_export and description.subject:
+        subjects = (one for column, cell in cells if column == "subject" for one in split_subjects(cell))
+        description = replace(description, subject=tuple(subjects))
     if objection := description.validation_error():
         raise ValueError(objection)
     try:
@@ -226,6 +243,11 @@ def _file_named(find_file: Callable[[str, str], str], path: str, cell: str) -> s
         return find_file(path, cell)
     except ValueError:
         return find_file(path, cell.strip())
+
+
+def _marks_of_garbled(cells: Iterable[str | None]) -> list[str]:
+    """An export notes the cells that were garbled before, so that an import refuses only new damage."""
+    return [_checksum("garbled", one) for one in cells if one and "\N{REPLACEMENT CHARACTER}" in one]
 
 
 def _checksum(column: str, cell: str) -> str:
