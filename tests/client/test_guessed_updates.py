@@ -95,3 +95,18 @@ def test_playing_the_saved_edition_does_not_hold_up_its_update(world, reader, of
     assert read(reader, first, 0) == b"1"
     reader.do("get", link=second, to=str(room), update=True)
     assert not [one for one in reader.events if one.get("stage") == "disk"]
+
+
+def test_an_update_saves_a_renamed_collection_beside_the_others(owner, reader):
+    maps, letters = (put(owner.folder / name, {"a": name.encode()}) for name in ("maps", "letters"))
+    catalogue = owner.do("publish", paths=[str(maps), str(letters)], title="Harbour")["link"]
+
+    def listed():
+        reader.stream("update_catalogues", links=[catalogue])
+        return {one["name"]: one["link"] for one in reader.call("search")["collections"]}
+
+    for link in listed().values():
+        reader.do("get", link=link, to=str(room := reader.folder / "room"))
+    owner.agree("publish", keep=True, moved=[(str(maps), str(maps.rename(maps.with_name("charts"))))])
+    reader.do("get", link=listed()["charts"], to=str(room), update=True)
+    assert contents(room / "charts") == contents(room / "maps") == {"a": b"maps"}

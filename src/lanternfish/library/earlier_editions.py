@@ -78,7 +78,16 @@ def with_earlier_edition(database: Database, request: DownloadRequest) -> Downlo
         request.update or not listed.saved
     ):
         return replace(request, replace=listed.name, update=True)
-    return replace(request, replace=_sole_candidate(folder, uri)) if request.update else request
+    if not request.update or _has_been_renamed(database, request.link, folder):
+        return request
+    return replace(request, replace=_sole_candidate(folder, uri))
+
+
+def _has_been_renamed(database: Database, link: str, folder: Path) -> bool:
+    """Whether the link follows a download in the folder under a new name, which nothing there has yet."""
+    table, saved = SubscriptionTable(database), _saved_in(folder)
+    is_successor = not table.find_earlier_editions(link).isdisjoint(str(one.manifest.uri) for one in saved)
+    return is_successor and not any(table.may_be_named(link, name) for name in _names(saved))
 
 
 def edition_replaced_by(database: Database, request: DownloadRequest) -> str | None:

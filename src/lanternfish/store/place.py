@@ -275,8 +275,8 @@ def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:
     )
     if len(names) > 1:
         raise StoreError(
-            f"{shown(folder)} holds several downloads; say which one this is a new edition of,"
-            f" as in --replace {shown(names[0])}"
+            f"{shown(folder)} holds several downloads; say which one this is a new edition of, with"
+            " --replace NAME"
         )
     return names[0] if names else None
 
