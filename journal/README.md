@@ -168,6 +168,7 @@ If you read only a few entries, read these five:
 | [Requests in order](requests-in-order.md) | What should happen when a second request names a download that exists already? |
 | [One way to run a request](one-way.md) | How do the commands, the daemon and Python programs share one API, and what does that cost a cold download? |
 | [One node for each home](one-node.md) | How do a home's commands share one node, and what happens when its process ends? |
+| [Boundaries within a shared node](boundaries.md) | What keeps one command's view, stop, failure or hung disk from being another's? |
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Consent](consent.md) | Which changes may a script publish, and when may a home sign unasked? |
 | [A restriction stands by itself](restrictions.md) | What does a refused request keep, and what keeps a collection that has left from returning unasked? |

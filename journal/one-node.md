@@ -83,5 +83,5 @@ The memory of sessions, a connection that carries both directions, and those req
 ## Left
 
 - `catalogue.lock` stays a file, because `rekey` needs it and has no node.
-- Root's node has a socket that only root can reach, so the home's owner waits for it.
+- Nothing replaced the boundaries between the commands' processes. [A later entry](boundaries.md) does.
 - `verify --every` still has its own timer, and the traffic meter still adds to its database as if it had rivals.

@@ -11,8 +11,8 @@ rotted. In 150 s no check was logged, `list` went on showing the last pass, and 
 so that overlapping folders are never checked at once. Repairs take turns for each disk, and entries for each log. The scheduler follows symbolic
 links, and counts a path that hangs as a disk of its own. A check reads the other logs once, and leaves out those that do not answer.
 
-**Open.** If the disk of a `--log` begins to hang during a check, that check keeps its own disk's turn until the log answers. It says that it waits, but
-names the checked path.
+A `--log` whose disk began to hang during a check still kept the checked disk's turn. A check now gives that up when it has read, and writes on the log's
+own queue (`test_a_log_that_hangs_during_a_check_does_not_stop_the_next_check`).
 
 **Test.** In `tests/client/test_hung_disks.py`: `test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk`,
 `test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it`, `test_rot_is_repaired_while_another_disk_hangs` and

@@ -15,8 +15,10 @@ each disk that it names, on a thread of its own, and names one that does not ans
 A Python call with patience asks the disks of its folders before it makes its request, so giving up leaves nothing that could go ahead
 (`client/hung_disks.py`, `test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing`).
 
-**Open.** It still waits if the disk hangs only after that answer, or if the request withdraws something, which must happen in any case.
-Unverified chunks renew the patience without limit: until a piece is whole, they look like a slow line's.
+It still waited if the disk hung only after that answer, or if the request withdrew something. Now that a request [can be stopped](interrupted_python_publish_goes_ahead.md)
+before its commit, patience applies there too, and the withdrawal stands (`test_a_call_gives_up_on_a_disk_that_hangs_after_its_first_answer`).
+
+**Open.** Unverified chunks renew the patience without limit: until a piece is whole, they look like a slow line's.
 
 **Test.** `tests/host/test_watchdog.py`, and `test_a_download_says_that_its_disk_hangs_and_its_files_are_not_awaited_for_ever`.
 

@@ -22,8 +22,8 @@ and its list. Once that key is used, the next `publish` reports a newer edition,
 The second case of `test_a_key_from_another_copy_of_the_master_key_outranks_it_too` is the strict expected failure.
 
 **Cost.** Every `rekey` takes up to a minute. After a tie, it has to be run again. It holds the catalogue's lock while it waits, so a daemon that
-starts meanwhile does not serve the catalogue until its next try, two minutes later, as an independent tester found.
-`test_a_daemon_that_starts_during_a_rekey_serves_its_catalogue_soon_afterwards` is an expected failure.
+started meanwhile did not serve the catalogue until its next try, two minutes later, as an independent tester found. A publication that is
+resumed now waits for the lock, and says so (`test_a_daemon_that_starts_during_a_rekey_serves_its_catalogue_soon_afterwards`).
 
 **Failed attempts.** Two were rejected unbuilt. If `rekey` waited without the lock, a daemon that started meanwhile would make the
 revocation fail. If it took its generation only from a fresh list, it would need the network while the master key is connected.

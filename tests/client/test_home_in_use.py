@@ -14,7 +14,6 @@ from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
-@open_bug("two_rekeys_in_one_minute")
 def test_a_daemon_that_starts_during_a_rekey_serves_its_catalogue_soon_afterwards(owner):
     id = owner.do("publish", paths=[str(put(owner.folder / "maps", {"sheet": b"sheet"}))], title="T")["id"]
     owner.kill()

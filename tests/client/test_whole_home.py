@@ -1,12 +1,14 @@
 """A daemon and the commands beside it get one answer to each question about their home."""
 
 import errno
+from unittest.mock import Mock
 
 import pytest
 
 from lanternfish.client.client import Client
 from lanternfish.client.limits import Limits
 from lanternfish.client.permit import PERMIT_LIFETIME_S
+from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import DownloadRequest, ShareRequest
@@ -17,6 +19,7 @@ from tests.client.test_hung_disks import hang as hang
 from tests.client.test_reconciling import served
 from tests.client.test_tidy_mirrors import files_in
 from tests.client.test_tidy_mirrors import mirror as mirror
+from tests.daemon.test_reading_room import follow, listed, publish
 from tests.store.rig import put
 
 
@@ -86,6 +89,16 @@ def test_nothing_is_served_while_the_exclusions_cannot_be_read(owner, reader, ha
     assert sum("nothing is served" in event.get("cause", "") for event in owner.events) == 1
     if isinstance(fault, OSError):
         reader.follow(id)
+
+
+def test_a_gateway_offers_nothing_while_the_exclusions_cannot_be_read(owner, reader, monkeypatch):
+    follow(reader, publish(owner)[0])
+    room = ReadingRoom(reader.api, reader.client)
+    reader.sim.run(30)
+    assert listed(reader, room)
+    monkeypatch.setattr(reader.client.library, "reload_from_database", Mock(side_effect=OSError))
+    reader.sim.run(PERMIT_LIFETIME_S + 1)
+    assert not listed(reader, room)
 
 
 def test_a_check_of_a_mirrors_failing_disk_fails_by_itself(reader, mirror, monkeypatch):

@@ -16,7 +16,7 @@ from lanternfish.daemon.session import PROGRAM
 from lanternfish.library.library import Library
 from lanternfish.library.requests import CheckFixityNow, FixityCheckOptions, ShareRequest
 from lanternfish.manifest import PIECE_SIZE
-from lanternfish.runtime import Home
+from lanternfish.runtime import Home, Refused
 from lanternfish.store import LocalDisk
 from tests.cli.conftest import wait_for
 from tests.daemon.sessions import directory as directory
@@ -154,6 +154,16 @@ def test_an_interrupted_call_gives_out_nothing_new_of_a_folder_that_is_shared_al
     hold.release.set()
     wait_for(lambda: not task.transfer.has_pending_request)
     assert links_of(tmp_path, masters) == first
+
+
+def test_a_call_gives_up_on_a_disk_that_hangs_after_its_first_answer(tmp_path, join, masters, monkeypatch):
+    monkeypatch.setattr("lanternfish.host.watchdog.WATCHDOG_INTERVAL_S", 0.25)
+    program, hold = join(command=PROGRAM), Hold(monkeypatch, Library, "review_files_to_share")
+    with pytest.raises(Refused, match="has not answered") as refusal:
+        program.open(AwaitTransfer(ShareRequest(str(masters)), patience=0.5))
+    hold.release.set()
+    settle(program)
+    assert refusal.value.reason == "timeout" and not transfers_in_home(program)
 
 
 def is_validating(host):

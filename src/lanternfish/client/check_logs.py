@@ -1,7 +1,7 @@
 """Finds and opens the logs of a home's fixity checks, and says when the next check is due."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -13,6 +13,7 @@ from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
 from lanternfish.host import Host, PathQueue, SilentDiskError
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.library import Library
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -91,6 +92,39 @@ def next_entry_order(home: Home, last_logged: int) -> int:
     with contextlib.suppress(OSError, Refused):
         home.write_file_atomically(FIXITY_ORDER_NAME, str(order))
     return order
+
+
+class CheckLogWriter:
+    """Numbers the entries of one check, and writes them to its log. This blocks."""
+
+    def __init__(self, library: Library, options: FixityCheckOptions, logs: Sequence[Path]) -> None:
+        self._library = library
+        self._log, self._is_elsewhere = open_fixity_log(library.home, options), bool(options.log)
+        self._last_order = last_entry_order(logs or logs_of_home(library))
+
+    def write(
+        self, event: str, path: Path, subject: dict[str, str], fields: dict[str, Any]
+    ) -> FixityLogEntry:
+        library, home = self._library, self._library.home
+        own_logs = home.path / FIXITY_COPIES_NAME, home.path / FIXITY_LOG_NAME
+        if moves := library.database.choices.current_settings.moves.get(
+            hashed_record_key(subject.get("root", path))
+        ):
+            fields = fields | {"moves": moves}
+        with library.locks_by_log[self._log.path]:
+            last_order = max(self._last_order, last_entry_order([self._log.path, *own_logs]))
+            with library.fixity_log_lock:
+                order = next_entry_order(home, last_order)
+            time = datetime.now(UTC).isoformat(timespec="seconds")
+            entry = {"event": event, "time": time, "path": str(path), "order": order} | subject | fields
+            self._log.append_entry(entry)
+            # The daemon may never read another log. And a damaged line voids all passes until one follows it.
+            for own in map(FixityLog, own_logs):
+                # A full home must not stop a check that has another log.
+                with library.locks_by_log[own.path], contextlib.suppress(OSError):
+                    if (self._is_elsewhere and own.path.name == FIXITY_COPIES_NAME) or own.ends_with_damage():
+                        own.append_entry(entry)
+        return entry
 
 
 def fixity_check_passed(last: FixityLogEntry) -> bool:

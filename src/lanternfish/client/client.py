@@ -32,7 +32,12 @@ from lanternfish.client.submissions import store_change, store_requests
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
 from lanternfish.client.task_table import TaskTable
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.waits import WAITING_FOR_CONFIRMATION, WAITING_FOR_NETWORK, Waits
+from lanternfish.client.waits import (
+    WAITING_FOR_CONFIRMATION,
+    WAITING_FOR_NETWORK,
+    Waits,
+    wait_for_catalogue_key,
+)
 from lanternfish.directory import Network, Side
 from lanternfish.host import ConditionVariable, Host, no_op_callback
 from lanternfish.host import Event as Report
@@ -296,6 +301,8 @@ class Client:
         Use it as `with await client.lock_seeding_roles(...):`. See `SeedingRoles.acquire`.
         """
         stack = contextlib.ExitStack()
+        if "catalogue" in roles and isinstance(task, TransferTask) and task.transfer.answered:
+            await wait_for_catalogue_key(task)
         if roles:
             acquire = partial(self.library.roles.acquire, *roles, tentatively=tentatively)
             release = await self.wait_out_full_disk(
@@ -466,7 +473,12 @@ class Client:
         if self.is_unconfirmed and not was_unconfirmed:
             self.host.report("waiting", **WAITING_FOR_CONFIRMATION.summary_fields())
         if before is not self.choices or self.is_unconfirmed != was_unconfirmed:
-            self.gate = Gate(self.choices, is_unconfirmed=self.is_unconfirmed, earlier=self.gate)
+            self.gate = Gate(
+                self.choices,
+                is_unconfirmed=self.is_unconfirmed,
+                earlier=self.gate,
+                is_current=lambda: self.permit.stands(self.host.now),
+            )
         if before is not self.choices:
             self._apply_settings_and_exclusions(before, now)
         self._table.follow(self.choices, now)

@@ -67,6 +67,7 @@ class ChecksInHome:
         self.repair_turns = defaultdict[str, Semaphore](lambda: Semaphore(node_host, 1))
         self.paths: set[Path] = set()
         self.repairing: list[str] = []  # The link of each repair.
+        self.unlogged_repairs = 0  # Those that were stopped, and have yet to log what they replaced.
 
 
 class TaskContext(Protocol):

@@ -15,6 +15,25 @@ WAITING_FOR_CONFIRMATION = WaitingEvent(
 )
 
 
+_WAITING_FOR_KEY = WaitingEvent(
+    "queue", "another command, such as `rekey`, is using the catalogue's key", None
+)
+KEY_POLL_INTERVAL_S = 1.0
+
+
+async def wait_for_catalogue_key(task: TransferTask) -> None:
+    """Lets a publication that is resumed outlast a command without a node, which may hold the key's lock."""
+
+    def is_taken() -> bool:
+        return not library.roles.is_claimed_in_home("catalogue") and library.home.is_role_locked("catalogue")
+
+    library, host = task.client.library, task.host
+    while await host.await_blocking_job("roles", is_taken):
+        if _WAITING_FOR_KEY not in task.latest_events():
+            task.emit_event(_WAITING_FOR_KEY)
+        await host.sleep(KEY_POLL_INTERVAL_S)
+
+
 class Waits:
     """Remembers the stage at which each stopped transfer waits. `suspension` is the whole node's wait."""
 

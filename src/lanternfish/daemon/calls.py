@@ -4,6 +4,7 @@ Only a transfer that has begun to seed stays, until the program closes its sessi
 """
 
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import partial
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, SeedingTakenDown, WaitingEvent
-from lanternfish.client.hung_disks import await_disks_of
+from lanternfish.client.hung_disks import await_disks_of, giving_up_on_silent_disks
 from lanternfish.client.task import Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.daemon.api import Api, DescribeHome
@@ -158,9 +159,12 @@ class _SameSubject:
             self._starting += 1
         try:
             try:
-                [(task, round)] = await self._client.add_transfers(
-                    asked.request, on_stored_too_late=self._end_unwanted
-                )
+                with giving_up_on_silent_disks(
+                    self._client.host, math.inf if asked.patience is None else asked.patience
+                ):
+                    [(task, round)] = await self._client.add_transfers(
+                        asked.request, on_stored_too_late=self._end_unwanted
+                    )
             finally:
                 self._starting -= 1
         except Exception:

@@ -6,8 +6,8 @@ from functools import partial
 from msgspec.structs import replace
 
 from lanternfish.client.client import Client
-from lanternfish.client.events import DownloadSaved, Event
-from lanternfish.client.task import Task
+from lanternfish.client.events import DownloadSaved, Event, RepairingPieces
+from lanternfish.client.task import Task, TransferTask
 from lanternfish.client.tasks import one_shots
 from lanternfish.daemon.followers import OVER, EventStream, Line, OneShotStream
 from lanternfish.library.requests import Request, Seconds, TransferRequest
@@ -71,20 +71,21 @@ class _CommandStream(EventStream):
         self.resumption, self._is_over = accepted, False
         known = ((*client.latest_events(task, client.host.now), task.success_event) for task in tasks)
         self._backlog += {repr(event): event for events in known for event in events if event}.values()
-        self.watch(self._note_success())
         self.watch(self._note_end())
 
     def end_with(self, refusal: Refused) -> None:
         """A command that is stopped while it seeds has done what was asked, unless it is repairing files."""
         has_succeeded = self.resumption.has_succeeded or all(map(_has_succeeded, self._tasks))
         self._is_over |= any(task.refusal_reason for task in self._tasks) or (
-            has_succeeded and not any(task.is_seeding_unsaved_files for task in self._tasks)
+            has_succeeded and not any(map(_is_repairing, self._tasks))
         )
         super().end_with(refusal)
 
-    async def _note_success(self) -> None:
-        await self._client.news.wait_until(lambda: all(task.goal_reached for task in self._tasks))
-        self.resumption = RunTransfers(ids=self.resumption.ids, has_succeeded=True)
+    def take_lines(self) -> list[Line]:
+        """The caller learns in one reply of its success, and that the next node is to know of it."""
+        if not self.resumption.has_succeeded and all(map(_has_succeeded, reversed(self._tasks))):
+            self.resumption = RunTransfers(ids=self.resumption.ids, has_succeeded=True)
+        return super().take_lines()
 
     async def _note_end(self) -> None:
         client, tasks = self._client, self._tasks
@@ -107,6 +108,15 @@ class _CommandStream(EventStream):
 
     def _is_told_at_once(self, event: Event) -> bool:
         return True
+
+
+def _is_repairing(task: TransferTask) -> bool:
+    """After a takeover, a download is also unsaved while it merely looks through its files."""
+    known, events = task.resume_data, task.latest_events()
+    has_damage = known.verified_bytes != known.total_bytes or any(
+        isinstance(one, RepairingPieces) for one in events
+    )
+    return task.is_seeding_unsaved_files and has_damage
 
 
 def _has_succeeded(task: Task) -> bool:

@@ -132,6 +132,7 @@ class ApiServer:
             return []
         task = stream.task
         await task.client.news.wait_until(lambda: not task.is_committing, COMMIT_PATIENCE_S)
+        task.finishes_if_abandoned = False
         task.client.release_one_shot(task, task.host.now)
         return [event_to_json(one) for one in task.latest_events() if isinstance(one, FixityCheckLogged)]
 

@@ -270,6 +270,9 @@ class Session:
             return await self._api.handle(self._api.decode(request))
         if op == "end":
             self.stop(self._host.now)
+            await self.client.home_news.wait_until(
+                lambda: not self.client.checks.unlogged_repairs, COMMIT_PATIENCE_S
+            )
             for link in filter(None, [task.link for task in self.client.transfers.values()]):
                 with contextlib.suppress(ValueError):  # A catalogue's link.
                     await wait_for_disk_jobs(self._host, ShareUri.parse(link))

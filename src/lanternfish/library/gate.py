@@ -4,7 +4,7 @@ Every way out asks `Gate.why_withheld` when it opens, and again after each chang
 gateway asks once more when its answer is ready. `tests/library/test_gate.py` lists the ways out.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import cached_property
 from typing import Literal, NamedTuple
 
@@ -47,11 +47,16 @@ class Gate:
     """The verdicts that follow from one state of a home."""
 
     def __init__(
-        self, choices: LibrarySnapshot, *, is_unconfirmed: bool = False, earlier: "Gate | None" = None
+        self,
+        choices: LibrarySnapshot,
+        *,
+        is_unconfirmed: bool = False,
+        earlier: "Gate | None" = None,
+        is_current: Callable[[], bool] = lambda: True,
     ) -> None:
         """The `earlier` gate's searches of manifests are kept, unless the exclusions have changed since."""
         self._choices = choices
-        self._is_unconfirmed = is_unconfirmed
+        self._is_unconfirmed, self._is_current = is_unconfirmed, is_current
         self._excluded_files: dict[tuple[str, tuple[str, ...]], str | None] = {}
         if earlier and earlier._choices.exclusions_version == choices.exclusions_version:
             self._excluded_files = earlier._excluded_files
@@ -62,6 +67,8 @@ class Gate:
         """Returns the reason, in words for the owner, or None if the item may go to this audience."""
         if audience == "visitors" and self._is_unconfirmed:  # Until then, the home has no peers either.
             return "this home has not been confirmed"
+        if audience == "visitors" and not self._is_current():  # The node itself keeps peers out meanwhile.
+            return "the home's record of what you have excluded cannot be read"
         if isinstance(item, Edition):
             return self._why_edition_is_withheld(item, audience)
         if isinstance(item, OwnCollection):

@@ -145,7 +145,10 @@ def copy_permissions(original: Path, new: Path, *, writable: bool) -> None:
         if writable:
             mode |= 0o700 if is_folder else 0o600
         if mode != stat.S_IMODE(os.fstat(file).st_mode):
-            os.fchmod(file, mode)
+            try:
+                os.fchmod(file, mode)
+            except PermissionError:  # A service may be forbidden to set the group's bit.
+                os.fchmod(file, mode & ~stat.S_ISGID)
 
 
 def inherit_permissions(new: Path) -> None:

@@ -22,7 +22,6 @@ from lanternfish.archive.fixity import (
     error_for_accepting_corruption,
     load_expected_collection,
 )
-from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.archive.inventory import Inventory, with_download
 from lanternfish.archive.repair import (
     CollectionRepair,
@@ -44,13 +43,8 @@ from lanternfish.archive.repair_plan import (
     shared_versions_at,
 )
 from lanternfish.client.check_logs import (
-    FIXITY_COPIES_NAME,
-    FIXITY_LOG_NAME,
+    CheckLogWriter,
     FixityLogEntry,
-    last_entry_order,
-    logs_of_home,
-    next_entry_order,
-    open_fixity_log,
 )
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.stored_download import match_patterns
@@ -64,7 +58,6 @@ from lanternfish.library.issued_links import (
 )
 from lanternfish.library.library import Library
 from lanternfish.library.moves import follow_places
-from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.runtime.disks import CallersDisk
@@ -112,8 +105,7 @@ class FixityCheck:
         self.has_waited_in_vain = False
         self._library = library
         self._path = path
-        self._log = open_fixity_log(library.home, options)
-        self._last_order = last_entry_order(logs or logs_of_home(library))
+        self._log = CheckLogWriter(library, options, logs)
         self._cache = library.home.ensure_folder("hashes")
         self._repair_notes = library.home.ensure_folder("fixity")
         self._rules: FileSelectionRules | None = None
@@ -568,33 +560,7 @@ class FixityCheck:
         """Logs an entry. One that leaves reading or a repair still to be done does not satisfy a schedule."""
         if is_unfinished:
             fields["unfinished"] = True
-        with self._library.locks_by_log[self._log.path]:
-            return self._append(event, fields)
-
-    def _append(self, event: str, fields: dict[str, Any]) -> FixityLogEntry:
-        home = self._library.home
-        logs = self._log.path, home.path / FIXITY_COPIES_NAME, home.path / FIXITY_LOG_NAME
-        last_order = max(self._last_order, last_entry_order(logs))
-        with self._library.fixity_log_lock:
-            order = next_entry_order(home, last_order)
-        root = hashed_record_key(self._subject.get("root", self._path))
-        if moves := self._library.database.choices.current_settings.moves.get(root):
-            fields = fields | {"moves": moves}
-        entry = {
-            "event": event,
-            "time": datetime.now(UTC).isoformat(timespec="seconds"),
-            "path": str(self._path),
-            "order": order,
-        } | self._subject
-        self._log.append_entry(entry | fields)
-        # The daemon may never read another log. And a damaged line voids all passes until one follows it.
-        for name in FIXITY_COPIES_NAME, FIXITY_LOG_NAME:
-            own = FixityLog(home.path / name)
-            # A full home must not stop a check that has another log.
-            with self._library.locks_by_log[own.path], contextlib.suppress(OSError):
-                if (self.options.log and name == FIXITY_COPIES_NAME) or own.ends_with_damage():
-                    own.append_entry(entry | fields)
-        return entry | fields
+        return self._log.write(event, self._path, self._subject, fields)
 
 
 def _link_of(collection: LocalCollection | None) -> str | None:

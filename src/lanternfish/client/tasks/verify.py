@@ -53,7 +53,12 @@ async def inspect(
     """
 
     def close(inspection: FixityCheck) -> None:
-        host.run(inspection.job_queue, partial(_end_early, inspection), no_op_callback, no_op_callback)
+        def note_end(*_: object) -> None:
+            client.checks.unlogged_repairs -= is_unlogged
+            client.home_news.notify()
+
+        client.checks.unlogged_repairs += (is_unlogged := inspection.is_repair_due)
+        host.run(inspection.job_queue, partial(_end_early, inspection), note_end, note_end)
 
     host, client = one_shot.host, one_shot.client
     # Each job costs two changes of thread, which outweigh the check of a small path. So there are few.

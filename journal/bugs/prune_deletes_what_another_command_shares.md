@@ -1,0 +1,20 @@
+# Questions about a home were answered from one command's transfers
+
+**Found by.** A reviewer of the design, who then showed it on real processes. Testers of takedowns and of the shared node found the other
+scenes.
+
+**How it showed.** `catalogue prune` deleted files from under a running `share`. In `daemon_denies_a_takedown_that_a_command_announces` and
+`program_beside_a_daemon_is_told_that_nothing_publishes_the_catalogue`, a takedown was said to have no publisher while it was being
+announced. In `idle_program_keeps_a_limit_that_was_lifted`, an idle program kept the limits that it had read at its start in force for the
+whole node.
+
+**Cause.** Each caller has its own `Client`, which knew only its own transfers, checks and copy of the settings.
+
+**Fix.** `SharedNode` answers for the home: its transfers, its publications, its checks and repairs, and its stored limits. Pruning and
+eviction ask it through `shared_among`. A repair pauses every command's download of its collection.
+
+**Test.** `tests/client/test_whole_home.py`.
+
+**Cost.** None.
+
+**Failed attempts.** None.
