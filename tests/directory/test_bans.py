@@ -7,7 +7,14 @@ import pytest
 
 from lab.rigs.directory import Federation, directory_client, key_of, secret
 from lanternfish.directory import AuthoritySecret, relay_id
-from lanternfish.directory.authority.bans import MAX_BANS, BanList, SignedBans, parse_ban
+from lanternfish.directory.authority.ban_lists import (
+    MAX_BANS,
+    BanList,
+    Decision,
+    Decisions,
+    SignedBans,
+    parse_ban,
+)
 from lanternfish.directory.enrolment import ListingRuling, read_any_address, read_relay_description
 from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.relays import CONTACT_EXTENSION_TYPE, RELEASE_EXTENSION_TYPE
@@ -149,3 +156,63 @@ def test_an_authority_cannot_forge_a_colleagues_bans():
     a.host.timer(partial(a.node.authority.bans._send, forged.encode()), a.host.now)
     federation.periods(4)
     assert is_listed(relay, b) and not b.node.authority.bans.own.bans
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_change_that_only_an_absent_colleague_has_outlasts_a_lost_disk_and_a_later_change(disk):
+    federation = Federation().settled()
+    a, b, c = federation.a, federation.b, federation.c
+    lifted, lost, later, repeated = (parse_ban(f"192.0.2.{n}") for n in range(4))
+    ban(a, lifted, repeated)
+    federation.periods(2)
+    backup = dict(a.memory) if disk == "old" else {}
+    c.kill()
+    ban(a, lost)
+    federation.periods(2)
+    b.kill()
+    a.wipe()
+    a.memory.update(backup)
+    for authority in a, c:
+        authority.restart()
+    federation.periods(3)
+    register = a.node.authority.bans
+    assert [*register.own.bans] == [lifted, repeated]
+    register.decide({later: True, repeated: True}, a.host.now)
+    federation.periods(2)
+    b.restart()
+    federation.periods(4)
+    version = register.own_version
+    for authority in a, b, c:
+        held = [{*one.bans} for one in authority.node.authority.bans.by_authority().values() if one.bans]
+        assert held == [{lost, later, repeated}]
+    federation.periods(4)
+    assert register.own_version == version
+
+
+def test_a_lifted_ban_that_there_is_no_room_to_remember_does_not_return():
+    first, *others = (parse_ban(f"2001:db8:{n:x}::/48") for n in range(MAX_BANS + 1))
+    before = Decisions({first: Decision(1, True)})
+    after = Decisions({first: Decision(2, False)} | dict.fromkeys(others, Decision(3, True))).trimmed()
+    assert Decisions.decode(after.encode()) == after == after.merged(before) == before.merged(after)
+    assert [*after.bans().bans] == others and first not in after.by_target
+
+
+@pytest.mark.parametrize(
+    "encoded", [b"\1", b"\1" + bytes(9) + b"\1" + bytes(9), b"\1" + bytes(10) + bytes(17)], ids=len
+)
+def test_decisions_that_do_not_match_their_targets_are_dropped(encoded):
+    with pytest.raises(Malformed):
+        Decisions.decode(encoded)
+
+
+def test_a_relay_whose_ipv6_subnet_is_banned_is_not_listed_while_that_address_is_untested():
+    federation = Federation()
+    relay, (a, b, c, _) = federation.relay(address6=("2600:5::1", 7000)), federation.machines.values()
+    federation.settled()
+    for authority in a, b:
+        ban(authority, parse_ban("2600:5::/48"))
+    run_for_lists(federation, 3, c)
+    for _ in range(15):
+        federation.periods(1)
+        assert not is_listed(relay, c)
+    assert relay.node.publisher.status(federation.sim.now)["waiting"] == ListingRuling.BANNED.value

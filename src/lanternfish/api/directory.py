@@ -24,7 +24,7 @@ class Directory:
         return self._call("bans")
 
     def ban(self, *targets: str, reason: str = "") -> list[dict[str, Any]]:
-        """Votes to keep out relays, by id, address or subnet. Returns those bans, once they are saved."""
+        """Votes to keep out relays, by id, address or subnet. Returns the bans once a majority have them."""
         return self._call("ban", targets=targets, reason=reason)
 
     def unban(self, *targets: str) -> list[dict[str, Any]]:

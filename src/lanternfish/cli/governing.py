@@ -112,9 +112,12 @@ def _relay_line(relay: Row) -> str:
 
 def _ban_line(ban: Row) -> str:
     names = ban["banned_by"]
-    state = (
-        "holds" if ban["holds"] else f"does not hold, with {len(names)} of the {ban['needs']} votes needed"
-    )
+    if len(names) >= ban["needs"]:
+        state = "holds"
+    elif ban["holds"]:
+        state = f"holds for {', '.join(ban['keeps_out'])}, together with other bans"
+    else:
+        state = f"does not hold, with {len(names)} of the {ban['needs']} votes needed"
     yours = "Yours" + (f": {ban['reason']}" if ban["reason"] else ".") if ban["yours"] else "Not yours."
     return f"{ban['target']}  {state} ({', '.join(names)}). {yours}"
 

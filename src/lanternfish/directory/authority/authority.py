@@ -97,7 +97,7 @@ class Authority:
         in_office = client.current is not None and client.network.authority_index(self._key) is not None
         own = self.reachability.status(now) | self.voting.status(now)
         others = {ban for one in self.bans.by_authority().values() for ban in one.bans}
-        own["bans_to_consider"] = sum(not self.bans.own.includes(ban) for ban in others)
+        own["bans_to_consider"] = len(others) - sum(map(self.bans.own.includes, others))
         return (
             client.status(now) | own | {"in_office": in_office, "silent_directories": self._silent.addresses}
         )

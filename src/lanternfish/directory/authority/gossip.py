@@ -225,7 +225,10 @@ class Gossip:
         step = self._directory_client.periods.step
         if sum(now - then < step for _, then in self._clock_offsets.values()) >= seats - 1:
             self.on_heard(now)
-        if not self.is_timely(int.from_bytes(label[3:11]), now):
+        serial = int.from_bytes(label[3:11])
+        # Bans belong to no period, so those that were sent just before this one began still count.
+        slack_s = self._directory_client.periods.consensus * (subject == SignatureSubject.BANS)
+        if not (self.is_timely(serial, now) or self.is_timely(serial + slack_s, now)):
             return
         fragments = unfinished.setdefault(label, {})
         fragments[number] = fragment

@@ -172,7 +172,7 @@ class ReachabilityTester:
         for key, relay in self._known_relays.relays.items():
             if not self.sides.allows(relay):
                 continue  # The relay was admitted before the consensus that places its subnet had arrived.
-            if self.is_banned(key, self.addresses_of(relay)):
+            if self.is_banned(key, self.claimed_addresses_of(relay)):
                 continue
             target, listed = self._targets[key, relay.address], self._listed(key)
             rating, uptime = target.rating, now - target.since
@@ -236,6 +236,15 @@ class ReachabilityTester:
             return relay.addresses
         target = self._targets.get((relay.key, relay.address))
         return (target.seen_at,) if target and target.seen_at else ()
+
+    def claimed_addresses_of(self, relay: Relay) -> tuple[Address, ...]:
+        """Adds an IPv6 address that has yet to answer, so that a ban of that applies from the start."""
+        target, known = self._targets.get((relay.key, relay.address)), self.addresses_of(relay)
+        return (
+            (*known, target.address6)
+            if target and target.address6 and target.address6 not in known
+            else known
+        )
 
     def _is_silent(self, key: bytes) -> bool:
         """Whether a listed relay has left, or has not answered for a while."""
@@ -479,7 +488,7 @@ class ReachabilityTester:
         self, target: ProbeTarget, relay: Relay, now: float, seen_at: Address | None = None
     ) -> None:
         before = self._known_relays.relays.get(relay.key)
-        if self.is_banned(relay.key, self.addresses_of(relay)):
+        if self.is_banned(relay.key, self.claimed_addresses_of(relay)):
             self._stop_vouching(target, ListingRuling.BANNED)
             return
         if not self.sides.allows(relay):
