@@ -8,6 +8,7 @@ from playwright.sync_api import expect
 from lab.rigs.daemon import code_in
 from lanternfish.api import Lanternfish
 from tests.cli.browser import click, page, visit  # noqa: F401
+from tests.cli.conftest import salted
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -55,3 +56,22 @@ def test_a_publisher_waits_until_it_can_switch_off_and_the_operator_prunes(
     click(page, "Delete")
     expect(page.get_by_role("dialog")).to_be_hidden()
     assert sorted(path.name for path in folder.glob("*/papers/*")) == ["a", "b"]
+
+
+def test_the_page_shows_a_mirrors_terms_and_keeps_them_when_it_is_asked_again(archivist, reader, page):
+    maps = put(archivist.folder / "maps", {"quay": salted(b"quay")})
+    link = archivist.start("catalogue", "publish", maps, "--title", "Harbour").wait_for("published")["link"]
+    reader.daemon()
+    reader.ask(
+        "catalogue", "mirror", link, "--to", reader.folder / "copies", "--disk", "5GB", "--keep", "maps"
+    )
+    before = reader.transfer(kind="mirror")
+    reader.ask("stop")
+    visit(page, reader)
+    page.get_by_text("About this catalogue").click()
+    click(page, "Keep a mirror…")
+    expect(page.get_by_label("Use at most this many gigabytes")).to_have_value("5")
+    click(page, "Start mirroring")
+    expect(page.locator(".facts").filter(has_text="Use at most")).to_contain_text("5")
+    after = reader.transfer(kind="mirror")
+    assert (after["disk"], after["keep"], after["path"]) == (5 * 10**9, ["maps"], before["path"])

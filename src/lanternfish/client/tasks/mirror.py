@@ -318,9 +318,13 @@ class MirrorTask(TransferTask):
         return *self.awaited_queues(), self.job_queue, self._editions_queue
 
     def extra_summary(self) -> dict[str, Any]:
-        if not self._mirror:
-            return {"mirror_name": None, "served_bytes": 0}
-        return {"mirror_name": self._mirror.reporter.name, "served_bytes": self._mirror.served.total_bytes}
+        mirror, request = self._mirror, self.request
+        return {
+            "mirror_name": mirror.reporter.name if mirror else None,
+            "served_bytes": mirror.served.total_bytes if mirror else 0,
+            "disk": request.disk,
+            "keep": [*request.keep],
+        }
 
     def why_withheld(self) -> str | None:
         # A mirror must run to fetch a newer edition than its home's own.

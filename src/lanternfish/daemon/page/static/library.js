@@ -88,16 +88,20 @@ const Unsubscribe = ({ link, onClose }) => html`
   <//>`;
 
 function Mirror({ link, node, onClose }) {
+  const { result } = useQuery("list", { kind: "mirror" }, { every: null });
+  const present = result?.transfers.find((one) => one.link === link);
   async function begin({ to, disk, openly }) {
-    const { id } = await call("mirror", { link, to, disk: disk ? Math.round(disk * 1e9) : null, public: Boolean(openly) });
+    const limit = disk ? Math.round(disk * 1e9) : null;
+    const { id } = await call("mirror", { link, to, disk: limit, keep: (limit && present?.keep) || [], public: Boolean(openly) });
     open({ page: "collection", id });
   }
-  return html`
+  return result && html`
     <${Dialog} title=${t("mirror.title")} action=${t("mirror.start")} onSubmit=${begin} onClose=${onClose}>
       <p>${t("mirror.lead")}</p>
-      <${Field} label=${t("mirror.folder")} name="to" defaultValue=${`${node.folder}/mirror`} required />
-      <${Field} label=${t("mirror.disk")} name="disk" type="number" min="0.001" step="any" placeholder=${t("common.noLimit")} />
-      <${Check} label=${t("mirror.public")} name="openly" />
+      <${Field} label=${t("mirror.folder")} name="to" defaultValue=${present?.path ?? `${node.folder}/mirror`} required />
+      <${Field} label=${t("mirror.disk")} name="disk" type="number" min="0.001" step="any" placeholder=${t("common.noLimit")}
+        defaultValue=${present?.disk ? present.disk / 1e9 : ""} />
+      <${Check} label=${t("mirror.public")} name="openly" defaultChecked=${Boolean(present?.public)} />
     <//>`;
 }
 

@@ -29,10 +29,10 @@ export function Custody({ mirrors }) {
       <//>`}`;
 }
 
-export function MirrorFacts({ transfer: { link, path, mirror_name, served_bytes } }) {
+export function MirrorFacts({ transfer: { link, path, mirror_name, served_bytes, disk } }) {
   const { act, errorMessage } = useAction();
   const [plan, setPlan] = useState(null);
-  const facts = [[t("mirror.served"), size(served_bytes)], [t("mirror.name"), mirror_name]];
+  const facts = [[t("mirror.disk"), disk && disk / 1e9], [t("mirror.served"), size(served_bytes)], [t("mirror.name"), mirror_name]];
   return html`
     <${DefinitionList} facts=${facts} />
     <div class="actions">
