@@ -1,6 +1,7 @@
 """The commands and the page tell a publisher when it can switch off, and let an operator prune a mirror."""
 
 import json
+import time
 
 import pytest
 from playwright.sync_api import expect
@@ -75,3 +76,18 @@ def test_the_page_shows_a_mirrors_terms_and_keeps_them_when_it_is_asked_again(ar
     expect(page.locator(".facts").filter(has_text="Use at most")).to_contain_text("5")
     after = reader.transfer(kind="mirror")
     assert (after["disk"], after["keep"], after["path"]) == (5 * 10**9, ["maps"], before["path"])
+
+
+def test_the_wait_for_mirrors_outlasts_a_restart_of_the_daemon(archivist, reader):
+    maps, daemon = put(archivist.folder / "maps", {"quay": salted(b"quay")}), archivist.daemon()
+    link = archivist.ask("catalogue", "publish", maps, "--title", "Harbour")["link"]
+    mirror = "catalogue", "mirror", link, "--to", reader.folder / "copies"
+    name = (first := reader.start(*mirror)).wait_for("edition")["mirror"]
+    first.kill()
+    archivist.ask("catalogue", "mirrors", "--rely-on", name)
+    waiting = archivist.start("catalogue", "mirrors", "--wait", "10m")
+    time.sleep(3)  # No event says that it has begun to wait.
+    daemon.kill()
+    archivist.daemon()
+    reader.start(*mirror)
+    assert waiting.process.wait(180) == 0

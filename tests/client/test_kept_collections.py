@@ -6,7 +6,7 @@ import pytest
 
 from lab.rigs.documents import scan
 from lanternfish.library.library import DISK_RESERVE_FILE
-from lanternfish.store import LocalDisk
+from lanternfish.store import LocalDisk, StoreError
 from tests.client.restoring import back_up, restore
 from tests.client.test_mirror_room import TAPE, served, used_bytes
 from tests.client.test_mirror_room import fill as fill
@@ -139,3 +139,38 @@ def test_a_mirror_whose_home_is_full_remembers_a_takedown_after_a_restart(
         reader.client.choices.catalogues[edition["link"]].newest
         == owner.client.choices.published_edition.pointer
     )
+
+
+def test_a_restarted_mirror_keeps_its_previews_although_an_earlier_edition_is_allowed(owner, reader):
+    maps = put(owner.folder / "maps", {"quay.tif": scan(1)})
+    id = owner.do("publish", paths=[str(maps)], title="H")["id"]
+    [old] = (one["link"] for one in owner.call("show", id=id)["collections"])
+    put(maps, {"notes": b"added"})
+    link = owner.agree("publish", keep=True, allow_editions=[old])["link"]
+    reader.do("mirror", link=link, to=str(reader.folder / "m"))
+    owner.kill()
+    reader.start()
+    reader.sim.run(60)
+    assert previewed_at(reader) == {"quay.tif.jpg"}
+
+
+def test_a_kill_while_an_update_is_linked_costs_no_other_collection(owner, reader, monkeypatch):
+    def link_and_die(disk, original, new):
+        link(disk, original, new)
+        linked.append(new)
+        raise StoreError("killed")
+
+    voices = put(owner.folder / "voices", {f"tape{n}": TAPE[n:400_000] for n in range(3)})
+    paths, link, linked = [str(voices), str(put(owner.folder / "maps", {"a": b"a"}))], LocalDisk.link, []
+    catalogue = owner.do("publish", paths=paths, title="H")["link"]
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"), disk=LIMIT, keep=["voices"])
+    put(voices, {"index": b"added"})
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalDisk, "link", link_and_die)
+        owner.agree("publish", keep=True)
+        reader.sim.run_until(lambda: linked, 200)
+    reader.start()
+    reader.sim.run_until(
+        lambda: "voices" in served(reader) and [*reader.folder.glob("mirror/*/*/index")], 60, step=1
+    )
+    assert "maps" in served(reader) and not [one for one in reader.events if one["event"] == "released"]

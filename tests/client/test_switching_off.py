@@ -187,3 +187,20 @@ def test_a_mirror_with_one_rotten_piece_does_not_make_it_safe(world, publisher, 
     store = mirror.role.stores[TALK.uri]
     store.read_piece = lambda piece: bytes(store.manifest.parcel_size(piece))
     assert not any(publisher.call("mirrors", patience=20)["safe"] for _ in range(10))
+
+
+def test_a_report_from_before_its_mirror_was_named_counts_no_longer(world, publisher, tmp_path):
+    mirror = Mirror(world, publisher.link, tmp_path / "mirror")
+    wait_for(publisher, lambda found: found["held_collections"])
+    mirror.machine.kill()
+    world.sim.run(LAPSE_S + 1)
+    publisher.call("name_mirror", name=mirror.role.reporter.name)
+    assert not publisher.call("mirrors")["safe"]
+
+
+def test_a_publisher_that_has_slept_soon_hears_from_its_mirror(world, publisher, tmp_path):
+    named_mirror(world, publisher, tmp_path / "mirror")
+    publisher.machine.pause()
+    world.sim.run(1300)
+    publisher.machine.resume()
+    wait_for(publisher, lambda found: found["safe"], 90)

@@ -287,7 +287,7 @@ class MirrorFolder:
             elif (uri or self._mark(place) in marked) and (manifest := self._manifest(place)):
                 copy = MirroredCopy(_measure(manifest), False, False, manifest.name, manifest.total_bytes)
                 measured[uri := manifest.uri] = copy
-            elif uri:
+            elif uri and not self._has_only_links(place):
                 copy = MirroredCopy(offered[uri], whole=False, ours=False)
             else:
                 continue
@@ -417,6 +417,14 @@ class MirrorFolder:
         roots = staging / "draft", *(place / name for name in names if name != STAGING_FOLDER)
         entries = (entry for root in roots for _, entry in walk_folder_tree(disk, root))
         return bool(disk.stat(staging / "saved")) or any(one.kind is not EntryKind.FOLDER for one in entries)
+
+    def _has_only_links(self, place: Path) -> bool:
+        """Whether a copy has only files of another, as when an update was killed while it linked them."""
+        found = (
+            (parts, one) for parts, one in walk_folder_tree(self._disk, place) if one.kind is EntryKind.FILE
+        )
+        files = [place.joinpath(*parts) for parts, one in found if one.size]
+        return bool(files) and all(map(self._disk.has_other_hard_links, files))
 
     def _delete_empty_copy(self, place: Path, uri: ShareUri, marked: list[Path]) -> None:
         """Deletes the manifest and ledger of a copy that has no piece, unless it is in use or another's.

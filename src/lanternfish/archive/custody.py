@@ -119,10 +119,11 @@ class Custody:
     def describe(self, named: Mapping[str, str], now: float, asked_at: float = 0) -> dict[str, Any]:
         """`named` has the label of each mirror that the publisher has named. docs/api.md lists the fields.
 
-        Only what those have shown since `asked_at` counts as theirs.
+        Only what those have shown since `asked_at` counts as theirs, and only for a named mirror's time.
         """
         self._forget_lapsed(now)
-        fresh = (one for name, one in self._reports.items() if name in named and one.made_at >= asked_at)
+        oldest = max(asked_at, now - REPORT_LIFETIME_INTERVALS * NAMED_REPORT_INTERVAL_S)
+        fresh = (one for name, one in self._reports.items() if name in named and one.made_at >= oldest)
         ours = sorted(fresh, key=lambda one: one.since)
         kept, since = 0, ours[0].since if ours and not self._sizes else None
         for report in ours:

@@ -1,5 +1,6 @@
 """The `catalogue` commands that tell a publisher whether it can switch off, and that prune a mirror."""
 
+import contextlib
 import os
 import time
 from typing import Any
@@ -9,6 +10,7 @@ import click
 from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, read_link_argument
 from lanternfish.cli.output import describe_time, print_json, print_notice, print_result
 from lanternfish.cli.work import connect, connect_on_any_network, is_attended
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home, Refused, running_command_statuses
 from lanternfish.runtime.units import format_size
 from lanternfish.system.sockets import monotonic
@@ -26,12 +28,17 @@ def find_report_on_mirrors(home: Home) -> dict[str, Any] | None:
 
 
 def _ask_mirrors(common: CommonOptions, patience: float) -> dict[str, Any] | None:
-    """Returns what the named mirrors show when they are asked now."""
+    """Returns what the named mirrors show when they are asked now, or None if the publisher has stopped."""
     from lanternfish.daemon.api import AwaitMirrors
 
-    with connect_on_any_network(common, "catalogue") as node:
-        found: dict[str, Any] | None = node.send_request(AwaitMirrors(max(patience, BRIEF_PATIENCE_S)))
-        return found
+    question = AwaitMirrors(max(patience, BRIEF_PATIENCE_S))
+    found: dict[str, Any] | None = None
+    with contextlib.suppress(Refused), connect_on_any_network(common, "catalogue") as node:
+        if isinstance(node, DaemonClient):  # It changes nothing, so an interruption needs no warning.
+            found = node.call("mirrors", patience=question.patience)
+        else:
+            found = node.send_request(question)
+    return found
 
 
 @click.command()

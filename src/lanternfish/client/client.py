@@ -313,11 +313,12 @@ class Client:
 
     @contextlib.contextmanager
     def paused_for_repair(self, link: str) -> Iterator[None]:
-        """Stops every transfer that could write to this collection, until the context exits."""
+        """Keeps every transfer from writing to this collection, until the context exits."""
         self.repairing.append(link)
         try:
             for task in self.transfers_in_home():
-                if task.may_write_to_collection(link):
+                task.reopen_copy(link)
+                if task.must_stop_for_repair(link):
                     # A transfer that is not running may still have its files open for playback.
                     task.stop(self.host.now)
             for client in self.node.clients:

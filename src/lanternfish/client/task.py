@@ -484,6 +484,12 @@ class TransferTask(Task):
         """Whether the task must restart, because it chose what to seed under exclusions that have changed."""
         return False
 
+    def must_stop_for_repair(self, link: str) -> bool:
+        return self.may_write_to_collection(link)
+
+    def reopen_copy(self, link: str) -> None:
+        """Tells a task that holds many collections that one of them is damaged, or is being repaired."""
+
     def may_write_to_collection(self, link: str) -> bool:
         """Returns whether the transfer may write to the files of the collection with this link."""
         return False

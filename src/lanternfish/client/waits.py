@@ -50,7 +50,7 @@ class Waits:
             return suspension
         if task.transfer.paused:
             return WaitingEvent("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
-        if any(map(task.may_write_to_collection, self._repairing)):
+        if any(map(task.must_stop_for_repair, self._repairing)):
             return WaitingEvent("repair", "`verify` is repairing it", None, task.link)
         if cause := task.why_withheld():
             return WaitingEvent("excluded", cause, None, task.link)

@@ -60,6 +60,7 @@ MAX_QUEUED_MIRROR_DOWNLOADS = 2000
 # A download that receives nothing for this long yields its slot to a waiting download.
 MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
+REPAIR_POLL_INTERVAL_S = 0.5
 # A mirror that may not serve stays announced for this long, since announcing a large one again takes hours.
 ANNOUNCED_WHILE_DARK_S = 60.0
 UNSEEDED_EDITION_RETRY_S = 3600.0  # For an earlier edition that is allowed, and that nobody has sent.
@@ -92,6 +93,7 @@ class CatalogueMirror:
         shared_among: SharedCopyFinder | None = None,
         note_copy: Callable[[Path], None] = lambda staging: None,
         note_origin: Callable[[str], None] = lambda link: None,
+        repairing: Collection[str] = (),
         using_reserve: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
         pass_on_descriptions: DescriptionsPasser | None = None,
     ) -> None:
@@ -105,7 +107,7 @@ class CatalogueMirror:
         self._is_private = is_private
         self._has_private_file = has_private_file
         self._make_room, self.kept = make_room, KeptCollections(keep if limit else ())
-        self._note_copy = note_copy
+        self._note_copy, self._repairing = note_copy, repairing
         self._note_origin = note_origin
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.listed: Sequence[ShareUri] = ()  # The same, in the order of reports to the publisher.
@@ -213,7 +215,7 @@ class CatalogueMirror:
 
     @property
     def knows_what_it_wants(self) -> bool:
-        return not self._curator or self._curator.has_chosen
+        return self._curator.has_chosen if self._curator else bool(self._permit.served_version)
 
     @property
     def is_current(self) -> bool:
@@ -325,6 +327,11 @@ class CatalogueMirror:
             elif uri not in self.started:
                 self._without_keeper = deque(one for one in self._without_keeper if one != uri)
                 self._keepers.spawn(uri, self._keep_copy(uri))
+
+    def reopen_copy(self, uri: ShareUri) -> None:
+        """Stops serving a copy until any repair of it has ended, and it has been read through again."""
+        if uri in self._keepers:
+            self._keepers.spawn(uri, self._keep_copy(uri))
 
     def _start_keepers(self) -> None:
         while self._without_keeper and len(self._before_first_turn) < MAX_QUEUED_MIRROR_DOWNLOADS:
@@ -442,6 +449,8 @@ class CatalogueMirror:
 
     async def _keep_copy(self, uri: ShareUri) -> None:
         while True:
+            while str(uri) in self._repairing:
+                await self._host.sleep(REPAIR_POLL_INTERVAL_S)
             has_failed = True
             try:
                 has_failed = await self._fetch_and_seed(uri)

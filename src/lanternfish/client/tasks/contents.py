@@ -112,7 +112,7 @@ class DownloadContents:
 
     @property
     def _may_open_for_playback(self) -> bool:
-        return not self._task.is_running and self._task.request.link not in self._client.repairing
+        return not self._task.is_running
 
     def close_files(self, now: float) -> None:
         if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:

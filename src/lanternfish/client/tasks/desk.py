@@ -31,7 +31,8 @@ from lanternfish.swarm.conversation import BrokenOffError, Conversation
 from lanternfish.swarm.upload import Seeding
 
 CUSTODY_REVIEW_INTERVAL_S = 2.0
-SUMMONS_INTERVAL_S = 1800  # Each takes a slot of the catalogue's ring relays for hours, so they are rare.
+# A summons takes a slot of the catalogue's ring relays for hours, so a missed mirror gets few.
+FIRST_SUMMONS_INTERVAL_S, SUMMONS_INTERVAL_S = 150, 1800
 
 
 class Desk:
@@ -56,6 +57,7 @@ class Desk:
         self._seeding: Seeding | None = None
         self._caller: Caller | None = None
         self._is_roll_called = False
+        self._heard: set[str] = set()  # The named mirrors that have reported since the last summons.
         self._staying: dict[Conversation, None] = {}  # Those of named mirrors, between their reports.
 
     def describe(self, asked_at: float = 0) -> dict[str, Any]:
@@ -108,24 +110,25 @@ class Desk:
             await self._tell_changes(tell)
 
     async def _summon(self, signer: CatalogueSigner) -> None:
-        """Summons the mirrors at the start, and again for a named one that a roll call cannot reach."""
+        """Summons the mirrors at the start, and again for one that is newly named, or is missed."""
 
         def is_due() -> bool:
             is_called, self._is_roll_called = self._is_roll_called, False
-            named = self.describe()["named"] if is_called else ()
-            is_silent = host.now > again_at and not all(one["reported"] for one in named)
-            return is_silent or any(one["name"] not in summoned for one in named)
+            named = {one["name"]: one["reported"] for one in self.describe()["named"]}
+            is_missed = any(not named[name] and (is_called or name in self._heard) for name in named)
+            return (is_missed and host.now > again_at) or not named.keys() <= summoned
 
-        host = self._host
+        host, pause_s = self._host, FIRST_SUMMONS_INTERVAL_S
         while True:
-            summoned, again_at = (
-                self._client.choices.current_settings.named_mirrors,
-                host.now + SUMMONS_INTERVAL_S,
-            )
+            summoned = {*self._client.choices.current_settings.named_mirrors}
+            self._heard.clear()
+            again_at = host.now + pause_s
             summons = Notice.sign(signer, 0, host.random.randbytes(NOTICE_NONCE_SIZE))
             with close_on_exit(host, announce_record(self._client.user_node, signer.uri, summons)):
                 while not is_due():
                     await host.sleep(CUSTODY_REVIEW_INTERVAL_S)
+            if summoned.issuperset(self._client.choices.current_settings.named_mirrors):
+                pause_s = SUMMONS_INTERVAL_S
 
     async def _tell_changes(self, tell: Callable[[Event], object]) -> None:
         was_safe = False
@@ -193,6 +196,7 @@ class Desk:
         originals = entries & bits.lowest_n_bits(len(self._entries) - len(self._owners))
         whole = originals & ~self._incomplete_in(claims)
         mirror.say(self._custody.accept(name, whole, originals, named, now).to_bytes(2))
+        self._heard |= {name} & named.keys()
         return name in named
 
     def _incomplete_in(self, claims: bytes) -> int:

@@ -138,6 +138,7 @@ class MirrorTask(TransferTask):
                 make_room=self._make_room,
                 shared_among=partial(shared_among, client, real_folder),
                 keep=request.keep,
+                repairing=client.repairing,
                 using_reserve=client.library.using_reserve,
                 note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
                 note_origin=partial(note_origin, client.library.database, str(self._uri)),
@@ -366,6 +367,13 @@ class MirrorTask(TransferTask):
 
     def may_write_to_collection(self, link: str) -> bool:
         return bool(self._mirror and link in self._mirror.links)
+
+    def must_stop_for_repair(self, link: str) -> bool:
+        return False
+
+    def reopen_copy(self, link: str) -> None:
+        if self._mirror and self.is_running:
+            self._mirror.reopen_copy(ShareUri.parse(link))
 
     def is_subject_of_event(self, event: Event, link: str) -> bool:
         return self.is_running and self.may_write_to_collection(link)

@@ -18,6 +18,7 @@ from lanternfish.archive.read_only_copy import UNWRITABLE_ERRORS, ReadOnlyCopy
 from lanternfish.client.events import Event, WaitingEvent
 from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.client.tasks.fetching import AwaitableDownload, wait_until_writable
+from lanternfish.client.tasks.mirrored_copy import watch_saved_copy
 from lanternfish.host import ConditionVariable, Semaphore, TaskGroup
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import UserNode
@@ -203,8 +204,12 @@ class MirroredCompanions:
         terms = {"public": mirror.public, "listing": MIRRORED, "may_serve": may_serve}
         while True:
             try:
-                await self._fetch_and_seed(previews, terms)
                 cause = "nobody who has them has answered"
+                if await self._fetch_and_seed(previews, terms):
+                    cause, pause = (
+                        "those that were here are damaged, or have gone",
+                        PREVIEWS_REVIEW_INTERVAL_S,
+                    )
             except (OSError, StoreError) as error:
                 cause = user_message_for_error(error)
                 if isinstance(error, OSError) and error.errno in UNWRITABLE_ERRORS:
@@ -228,7 +233,8 @@ class MirroredCompanions:
             uri, folder, disk=disk, repair=True, earlier=lambda _: earlier, admit=link_earlier
         )
 
-    async def _fetch_and_seed(self, previews: _Previews, terms: dict[str, Any]) -> None:
+    async def _fetch_and_seed(self, previews: _Previews, terms: dict[str, Any]) -> bool:
+        """Returns whether the previews were whole for a time."""
         uri, claim = ShareUri.parse(previews.link), partial(self._claim, previews)
         with contextlib.ExitStack() as held:
             with await self._slot.acquire(), contextlib.ExitStack() as arriving:
@@ -245,12 +251,16 @@ class MirroredCompanions:
                     PREVIEWS_REVIEW_INTERVAL_S,
                     previews.bytes,
                 )
-            if download.saved and download.store:
-                queue = disk_job_queue_name(uri, self._folder / previews.folder_name)
-                self.stores[previews.link] = download.store, queue
-                held.callback(self.stores.pop, previews.link, None)
-                self._note_served(previews, held)
-                await fetching.news.wait_until(lambda: download.closed)
+            if not (download.saved and download.store):
+                return False
+            self.stores[previews.link] = (
+                download.store,
+                disk_job_queue_name(uri, self._folder / previews.folder_name),
+            )
+            held.callback(self.stores.pop, previews.link, None)
+            self._note_served(previews, held)
+            await watch_saved_copy(self._host, self._disk, self._mirror.job_queue, fetching, self.stores)
+            return True
 
     async def _seed_read_only(self, previews: _Previews, terms: dict[str, Any]) -> None:
         """Seeds previews that were saved earlier, until their disk can be written again."""

@@ -78,11 +78,14 @@ async def inspect(
         locks.close()  # A log's disk may hang, and must not hold up the next check of this one.
         with contextlib.ExitStack() as unless_over:
             unless_over.callback(close, inspection)
-            await _commit(partial(_conclude, inspection, error), inspection, one_shot)
+            entries = await _commit(partial(_conclude, inspection, error), inspection, one_shot)
             if inspection.is_repair_due:
                 one_shot.finishes_if_abandoned = True
                 on_repair()
                 await _repair_and_log(inspection, client.checks.repair_turns[disks[0]], one_shot)
+            elif any(one.get("intact") is False for one in entries):
+                for task in client.transfers_in_home():
+                    task.reopen_copy(str(inspection.holding.manifest.uri))
             unless_over.pop_all()
 
 
@@ -120,13 +123,14 @@ def _end_early(inspection: FixityCheck) -> None:
 
 async def _commit(
     step: Callable[[], Iterable[FixityLogEntry | None]], inspection: FixityCheck, one_shot: OneShotTask
-) -> None:
+) -> list[FixityLogEntry]:
     """Runs a step that writes to the log, and reports its entries."""
     queue = PathQueue("log", log) if (log := inspection.options.log) else inspection.job_queue
     with one_shot.committing():
-        entries = await one_shot.host.await_blocking_job(queue, lambda: [*step()])
-        for entry in filter(None, entries):
+        entries = await one_shot.host.await_blocking_job(queue, lambda: [*filter(None, step())])
+        for entry in entries:
             one_shot.emit_event(FixityCheckLogged(entry))
+    return entries
 
 
 async def _repair_and_log(inspection: FixityCheck, turns: Semaphore, one_shot: OneShotTask) -> None:
