@@ -174,3 +174,61 @@ def test_a_kill_while_an_update_is_linked_costs_no_other_collection(owner, reade
         lambda: "voices" in served(reader) and [*reader.folder.glob("mirror/*/*/index")], 60, step=1
     )
     assert "maps" in served(reader) and not [one for one in reader.events if one["event"] == "released"]
+
+
+def test_a_mirror_that_may_delete_nothing_keeps_the_previews_too(world, owner, reader):
+    link = owner.do("publish", paths=[str(put(owner.folder / "maps", {"a.tif": scan(1)}))], title="H")["link"]
+    terms = {"link": link, "to": str(reader.folder / "m")}
+    reader.do("mirror", **terms)
+    reader.kill()
+    second = type(reader)(world, reader.folder.with_name("second"))
+    assert "Nothing is deleted" in second.do("mirror", **terms, disk=100_000)["notice"]
+    world.sim.run(20)
+    assert [*reader.folder.glob("m/.previews/*/*/previews/large/*")]
+
+
+def test_a_pruned_edition_that_returns_needs_no_room_for_what_the_mirror_has(owner, reader, terms):
+    def publish(index):
+        put(owner.folder / "voices", {"index": index})
+        owner.agree("publish", keep=True)
+        watch(reader, 60)
+
+    publish(b"first"), publish(b"a mistake")
+    where = {"link": terms["link"], "to": terms["to"]}
+    assert reader.call("prune", **where, confirm=reader.call("prune", **where)["code"])["deleted"]
+    watch(reader, 30)
+    publish(b"first")
+    assert "voices" in served(reader)
+
+
+def test_an_overtaken_update_makes_way_for_the_next(owner, reader):
+    voices = put(owner.folder / "voices", {"tape": TAPE})
+    link = owner.do("publish", paths=[str(voices)], title="H")["link"]
+    reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=3_800_000, keep=["voices"])
+    owner.call("configure", upload_limit=40_000)
+    put(voices, {f"new{n}": TAPE[n + 1 : 500_000] for n in range(4)})
+    owner.agree("publish", keep=True)
+    reader.sim.run_until(
+        lambda: len([*reader.folder.glob("mirror/*/.lanternfish/*/draft/new*")]) > 3, 300, step=1
+    )
+    put(voices, {"index": b"added"})
+    owner.agree("publish", keep=True)
+    owner.call("configure", upload_limit=None)
+    reader.sim.run_until(lambda: [*reader.folder.glob("mirror/*/voices/index")], 300, step=1)
+
+
+def test_no_copy_is_deleted_for_an_edition_that_can_never_fit(owner, reader):
+    voices = put(owner.folder / "voices", {"tape": TAPE})
+    link = owner.do("publish", paths=[str(voices)], title="H")["link"]
+    reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=LIMIT)
+    put(voices, {"more": TAPE[::-1]})
+    owner.agree("publish", keep=True)
+    reader.sim.run(150)
+    assert [*reader.folder.glob("mirror/*/voices/tape")]
+
+
+def test_one_pictures_previews_are_not_charged_for_every_file(owner, reader):
+    maps = put(owner.folder / "maps", {"a.tif": scan(1)} | {f"{n}.txt": b"%d" % n for n in range(200)})
+    link = owner.do("publish", paths=[str(maps)], title="H")["link"]
+    reader.do("mirror", link=link, to=str(reader.folder / "m"), disk=used_bytes(maps) + 1_500_000)
+    assert previewed_at(reader)

@@ -1,11 +1,13 @@
 """A publisher is told that it can switch off only while mirrors that it has named hold all of its edition."""
 
+import shutil
+
 import pytest
 
 from lab.rigs.documents import scan
 from lab.rigs.mirrors import FOLDER, Mirror, Publisher
 from lab.world import Original
-from lanternfish.archive import custody
+from lanternfish.archive import custody, previews
 from lanternfish.archive.copies import mirrored_copy_folder
 from lanternfish.client.tasks import companions
 from lanternfish.client.tasks import publish as publishing
@@ -107,16 +109,18 @@ def has_said_mirrored(daemon):
 
 
 @pytest.mark.parametrize("terms", [{}, {"disk": 10**8, "keep": ["maps"]}])
-def test_neither_end_is_content_before_the_mirror_has_the_previews(world, owner, reader, terms):
+def test_neither_end_is_content_before_the_mirror_has_the_previews(world, owner, reader, terms, monkeypatch):
     maps = put(owner.folder / "maps", {"quay.tif": scan(1)})
     link = owner.do("publish", paths=[str(maps)], title="Harbour")["link"]
-    [made] = owner.home.glob("previews/*")
-    made.rename(aside := owner.folder / "aside")  # The publisher can send the original, and nothing else.
+    monkeypatch.setattr(previews, "MIN_FREE_BYTES", 1e30)  # They cannot be made again for now.
+    shutil.rmtree(owner.home / "previews")
+    owner.start()
     id = rely_on(owner, reader, link, **terms)
     found = owner.call("mirrors", patience=110)
     assert not found["safe"] and "lack previews" in found["message"] and not has_said_mirrored(reader)
     assert "previews of maps" in reader.call("summary", id=id)["waiting"]["cause"]
-    aside.rename(made)
+    assert "have been lost" in owner.call("list")["transfers"][0]["notice"]
+    monkeypatch.setattr(previews, "MIN_FREE_BYTES", 0)
     owner.start()
     assert owner.call("mirrors", patience=110)["safe"] and previewed_at(reader) == {"quay.tif.jpg"}
     assert has_said_mirrored(reader) and not reader.call("summary", id=id)["waiting"]

@@ -21,12 +21,12 @@ import contextlib
 import hashlib
 import os
 import re
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
+from lanternfish.archive import copy_sizes
 from lanternfish.archive.editions import link_unchanged_files, unchanged_files
 from lanternfish.archive.mirror_notes import MirrorNotes
 from lanternfish.archive.pointer import CatalogueUri
@@ -39,6 +39,7 @@ from lanternfish.store import (
     LocalCollection,
     StoreError,
     download_saved_at_path,
+    downloads_saved_in_folder,
     join_manifest_path,
     staging_folder_name,
     walk_folder_tree,
@@ -70,11 +71,6 @@ NOT_OURS = "this mirror did not create the copy, or another mirror serves it too
 HELD_BY_ANOTHER_HOME = (
     "another home mirrors this catalogue there without a limit. If it no longer does, delete {}"
 )
-
-FILE_OVERHEAD_BYTES = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
-DOWNLOAD_OVERHEAD_BYTES = (
-    64 << 10
-)  # The allowance in bytes for a download's staging folders and its empty ledger.
 
 
 def mirrored_copy_folder(uri: ShareUri, folder: Path) -> Path:
@@ -111,21 +107,6 @@ def was_deleted_by_mirror(disk: Disk, path: Path) -> bool:
         marks = disk.list_folder(place.with_name(_MARKS))
         return not any(Path(name).stem.endswith(f"-{place.name}") for name in marks)
     return False
-
-
-def estimate_disk_usage_bytes(uri: ShareUri, files: int, size: int) -> int:
-    """Estimates the bytes of disk space that a copy needs, including the hashes in its ledger."""
-    return size + size // 256 + files * FILE_OVERHEAD_BYTES + uri.manifest_size + DOWNLOAD_OVERHEAD_BYTES
-
-
-def _measure(manifest: Manifest) -> int:
-    """Computes a copy's disk usage from its manifest.
-
-    The catalogue's figures are not enough: they may understate the files, and do not count folders.
-    """
-    parents = {file.path[:-1] for file in manifest.files}
-    folders = {path[: depth + 1] for path in parents for depth in range(len(path))}
-    return estimate_disk_usage_bytes(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
 
 
 class UnfinishedDeletionError(OSError):
@@ -246,7 +227,7 @@ class MirrorFolder:
         self, find_earlier: Callable[[str], LocalCollection | None] | None, manifest: Manifest
     ) -> None:
         """Reserves a copy's room. Under a limit, or after a pruning, it begins with its unchanged files."""
-        uri, size, flags = manifest.uri, _measure(manifest), self._saved_flags(manifest.uri)
+        uri, size, flags = manifest.uri, copy_sizes.measure(manifest), self._saved_flags(manifest.uri)
         is_built_on_another = False in flags or (self._limit is not None and not flags)
         if not (earlier := is_built_on_another and find_earlier and find_earlier(manifest.name)):
             self._reserve(manifest, size)
@@ -285,9 +266,11 @@ class MirrorFolder:
             if uri and uri in self._measured:
                 copy = measured[uri] = self._measured[uri]
             elif (uri or self._mark(place) in marked) and (manifest := self._manifest(place)):
-                copy = MirroredCopy(_measure(manifest), False, False, manifest.name, manifest.total_bytes)
+                copy = MirroredCopy(
+                    copy_sizes.measure(manifest), False, False, manifest.name, manifest.total_bytes
+                )
                 measured[uri := manifest.uri] = copy
-            elif uri and not self._has_only_links(place):
+            elif uri and not copy_sizes.has_only_links(disk, place):
                 copy = MirroredCopy(offered[uri], whole=False, ours=False)
             else:
                 continue
@@ -296,9 +279,7 @@ class MirrorFolder:
                 self._delete_empty_copy(place, uri, marked)
                 continue
             if uri not in offered:  # It will not grow, and may be unfinished or pruned.
-                size = min(
-                    size, sum(one.size + FILE_OVERHEAD_BYTES for _, one in walk_folder_tree(disk, place))
-                )
+                size = min(size, copy_sizes.bytes_in(disk, place))
             saved, is_ours = disk.stat(staging / "saved"), marked == [self._mark(place)] and not self.held_by
             is_whole = self._saved_flags(uri) == {True}
             found[uri] = replace(
@@ -306,29 +287,26 @@ class MirrorFolder:
             )
         self._measured = measured
         # Unlisted editions can seldom be deleted, so they pay for the files that they share with later ones.
-        for uri, size in self._bytes_stored_already(sorted(found, key=offered.__contains__)).items():
+        shared = copy_sizes.bytes_stored_already(
+            disk, {uri: self.folder_of_copy(uri) for uri in sorted(found, key=offered.__contains__)}
+        )
+        for uri in (uri for uri, one in found.items() if one.saved_at and not one.whole and uri in offered):
+            shared[uri] += self._bytes_to_be_linked(uri, found)
+        for uri, size in shared.items():
             found[uri] = replace(found[uri], size=max(0, found[uri].size - size))
         self._quota.reset_to_measured_sizes({uri: copy.size for uri, copy in found.items()}, measured)
         return found
 
-    def _bytes_stored_already(self, uris: list[ShareUri]) -> Counter[ShareUri]:
-        """Returns how much of each copy consists of hard links to files of the copies before it."""
-        disk, editions, shared = self._disk, defaultdict(list), Counter[ShareUri]()
-        for uri in uris:
-            for name in {*disk.list_folder(self.folder_of_copy(uri))} - {STAGING_FOLDER}:
-                editions[name].append(uri)
-        for name in (name for name in editions if len(editions[name]) > 1):
-            counted: dict[tuple[int, int], Path] = {}
-            for uri in editions[name]:
-                root = self.folder_of_copy(uri) / name
-                with contextlib.suppress(OSError):  # What cannot be examined is charged in full.
-                    for parts, entry in walk_folder_tree(disk, root):
-                        if entry.kind is EntryKind.FILE:
-                            path = root.joinpath(*parts)
-                            first = counted.setdefault(disk.inode_and_ctime(path), path)
-                            if first != path and disk.is_same_file(first, path):
-                                shared[uri] += entry.size
-        return shared
+    def _bytes_to_be_linked(self, pruned: ShareUri, copies: Mapping[ShareUri, MirroredCopy]) -> int:
+        """Returns how much of what a pruned copy lacks it will take from the latest whole one."""
+        namesakes = (uri for uri, one in copies.items() if one.whole and one.name == copies[pruned].name)
+        latest = max(namesakes, key=lambda uri: copies[uri].saved_at, default=None)
+        places = (self.folder_of_copy(uri) for uri in (pruned, latest) if uri)
+        match [one for place in places for one in downloads_saved_in_folder(place, self._disk)]:
+            case [own, whole]:
+                files = unchanged_files(self._disk, whole, own.manifest).keys() - own.files
+                return sum(own.manifest.files[file].size for file in files)
+        return 0
 
     def measure_replaced_files(self) -> int:
         """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.
@@ -417,14 +395,6 @@ class MirrorFolder:
         roots = staging / "draft", *(place / name for name in names if name != STAGING_FOLDER)
         entries = (entry for root in roots for _, entry in walk_folder_tree(disk, root))
         return bool(disk.stat(staging / "saved")) or any(one.kind is not EntryKind.FOLDER for one in entries)
-
-    def _has_only_links(self, place: Path) -> bool:
-        """Whether a copy has only files of another, as when an update was killed while it linked them."""
-        found = (
-            (parts, one) for parts, one in walk_folder_tree(self._disk, place) if one.kind is EntryKind.FILE
-        )
-        files = [place.joinpath(*parts) for parts, one in found if one.size]
-        return bool(files) and all(map(self._disk.has_other_hard_links, files))
 
     def _delete_empty_copy(self, place: Path, uri: ShareUri, marked: list[Path]) -> None:
         """Deletes the manifest and ledger of a copy that has no piece, unless it is in use or another's.

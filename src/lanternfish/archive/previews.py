@@ -25,7 +25,7 @@ from lanternfish.archive.covers import (
 from lanternfish.manifest import PIECE_SIZE, BadManifest, Manifest, ManifestFile
 from lanternfish.manifest.encoding import MAX_PATH_BYTES, MAX_PATH_DEPTH
 from lanternfish.manifest.names import MAX_FILE_NAME_BYTES
-from lanternfish.store import LOCAL_DISK
+from lanternfish.store import LOCAL_DISK, SharedPath
 from lanternfish.store.removal import delete_working_files
 
 PREVIEWS_FOLDER = "previews"  # In a home, and also the name of a companion.
@@ -114,8 +114,12 @@ class PreviewCache:
     def lacking(self, pictures: Iterable[ManifestFile]) -> list[ManifestFile]:
         return [one for one in pictures if self.parts_of(one) is None]
 
-    def has_room(self) -> bool:
-        return shutil.disk_usage(self._folder.parent).free >= MIN_FREE_BYTES
+    def make(self, collection: SharedPath, file: ManifestFile) -> None:
+        """The folder must exist. Raises OSError if its disk has too little room."""
+        if shutil.disk_usage(self._folder).free < MIN_FREE_BYTES:
+            raise OSError(None, "too little room")
+        if picture := collection.read_verified_file("/".join(file.path), MAX_COVER_SOURCE_IMAGE_BYTES):
+            self.add(file, picture)
 
     def add(self, file: ManifestFile, picture: bytes) -> None:
         """Until the result is there, the file's length counts the attempts."""

@@ -6,11 +6,12 @@ being served at once, and is served again only after its list of files has been 
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Protocol
 
+from lanternfish.archive.companions import PartsSource
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.anthologies import AnthologySeeder
 from lanternfish.client.disks import find_disk, find_disk_unless_silent
@@ -21,10 +22,10 @@ from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import ServableLink
 from lanternfish.library.gate import OwnCollection
 from lanternfish.library.records import PublishedEdition
-from lanternfish.manifest import Anthology, Manifest, ShareUri
+from lanternfish.manifest import Anthology, ManifestFile, ShareUri
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import SharedPath
+from lanternfish.store import SharedPath, StoreError
 from lanternfish.swarm.upload import Seeding
 from lanternfish.swarm.wait import WaitReason
 
@@ -58,6 +59,7 @@ class Seed:
         self.intact_bytes: int | None = None
         # A message saying which of the link's files cannot be served, and what the user should do.
         self.file_warning: str | None = None
+        self.previews_warning: str | None = None
         self.lost_files: frozenset[int] | None = None  # Their indexes, once the files have been checked.
         self._disk = ""  # Each disk has its own job queues, so that one which hangs stops no other's seeds.
         self._is_awaited = False  # Whether a reader has asked for the link before it was open.
@@ -169,15 +171,32 @@ class Seed:
         link = self._client.seeds.previews.get((self.offer.root, self.offer.link))
         if self._companions and self.shared_path and (lost := self.lost_files) is not None:
             self._companions.cancel_all_except([key := (link, lost)])
+            self.previews_warning = link and self.previews_warning
             if link and key not in self._companions and len(lost) < len(self.shared_path.manifest.files):
-                self._companions.spawn(key, self._serve_previews(self.shared_path.manifest, link, lost))
+                self._companions.spawn(key, self._serve_previews(self.shared_path, link, lost))
 
-    async def _serve_previews(self, manifest: Manifest, link: str, lost: frozenset[int]) -> None:
-        from lanternfish.archive.previews import PreviewCache, pieces_without
+    async def _serve_previews(self, shared_path: SharedPath, link: str, lost: frozenset[int]) -> None:
+        from lanternfish.archive.previews import PREVIEWS_FOLDER, PreviewCache, pictures_in, pieces_without
 
-        host, cache = self._host, PreviewCache(self._client.library.home.path)
-        source = await host.await_blocking_job("previews", partial(cache.open, manifest))
-        if source and str(source.manifest.uri) == link:
+        def open_listed() -> PartsSource | None:
+            return source if (source := cache.open(manifest)) and str(source.manifest.uri) == link else None
+
+        def find_lacking() -> list[ManifestFile]:
+            home.ensure_folder(PREVIEWS_FOLDER)
+            return cache.lacking(pictures_in(manifest))
+
+        host, home, manifest = self._host, self._client.library.home, shared_path.manifest
+        cache, queue = PreviewCache(home.path), PathQueue("previews", self.offer.root, self._disk)
+        if not (source := await host.await_blocking_job("previews", open_listed)):
+            with suppress(OSError, StoreError):  # The home has lost them, and they come out the same again.
+                for file in await host.await_blocking_job("previews", find_lacking):
+                    await host.await_blocking_job(queue, partial(cache.make, shared_path, file))
+            source = await host.await_blocking_job("previews", open_listed)
+        self.previews_warning = (
+            None if source else f"The previews of {self.offer.root} have been lost. Publish again."
+        )
+        self._client.seeds.notify_path_watchers(self.offer.root)
+        if source:
             choosing = partial(pieces_without, source.manifest, [manifest.files[index] for index in lost])
             pieces = await host.await_blocking_job("previews", choosing)
             seeding = self._client.user_node.start_seeding(

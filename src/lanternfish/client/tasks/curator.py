@@ -21,8 +21,8 @@ from lanternfish.archive.copies import (
     MirroredCopy,
     MirrorFolder,
     UnfinishedDeletionError,
-    estimate_disk_usage_bytes,
 )
+from lanternfish.archive.copy_sizes import estimate_disk_usage_bytes, estimate_previews_bytes
 from lanternfish.archive.kept import KeptCollections
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.events import (
@@ -173,19 +173,16 @@ class MirrorCurator:
         latest = {held[uri].name: uri for uri in sorted(former, key=lambda uri: held[uri].saved_at)}
         self._offered, bases = {}, {}
         for uri, item in items.items():
-            size = estimate_disk_usage_bytes(uri, item.files, item.bytes)
-            if (
-                (base := latest.get(item.name))
-                and uri not in self._earlier
-                and not (uri in held and held[uri].whole)
-            ):
-                bases[uri] = base
-                size -= min(item.bytes, held[base].content_bytes)  # Only its list of files can tell.
-            self._offered[uri] = self._true_sizes.get(uri, size)
-        # An update that could never fit beside its base may take that one's place, like any other collection.
-        policy.bases = {
-            uri: one for uri, one in bases.items() if held[one].size + self._offered[uri] <= self._room
-        }
+            self._offered[uri] = size = estimate_disk_usage_bytes(uri, item.files, item.bytes)
+            is_update = uri not in self._earlier and not (uri in held and held[uri].whole)
+            if is_update and (base := latest.get(item.name)):
+                # It hopes to reuse all of that copy, until its list of files has shown otherwise.
+                need = self._true_sizes.get(uri, size - min(item.bytes, held[base].content_bytes))
+                if held[base].size + need <= self._room:  # Otherwise it may take that one's place.
+                    self._offered[uri], bases[uri] = need, base
+                    continue
+            self._offered[uri] = max(size, self._true_sizes.get(uri, 0))
+        policy.bases = bases
         policy.named = self._keeper.kept.listed
         # The named collections' previews come before any further collection, but displace none.
         taken = sum(one.size for one in held.values()) + sum(
@@ -200,10 +197,8 @@ class MirrorCurator:
         return max(0, self._disk - self._reserved - self._replaced)
 
     def _size_of_previews(self, uri: ShareUri) -> int:
-        if not ((item := self._items.get(uri)) and item.previews):
-            return 0
-        return estimate_disk_usage_bytes(
-            ShareUri.parse(item.previews.companion), 2 * item.files, item.previews.bytes
+        return (
+            estimate_previews_bytes(item.previews) if (item := self._items.get(uri)) and item.previews else 0
         )
 
     def _previews_that_fit(self) -> dict[ShareUri, int]:
@@ -326,7 +321,9 @@ class MirrorCurator:
         """Returns the copies of the named collections, and those on which an update is being built."""
         held, kept = self._held, self._keeper.kept
         whole = {uri for uri, copy in held.items() if copy.whole}
-        earlier = kept.earlier_copies({uri: copy.name for uri, copy in held.items()}, whole)
+        names = {held[uri].name for uri in whole}  # An overtaken update may go, if a whole copy stays.
+        copies = {uri: one.name for uri, one in held.items() if one.whole or one.name not in names}
+        earlier = kept.earlier_copies(copies, whole)
         is_over_limit = self._free_bytes < 0
         bases = (base for uri, base in self._policy.bases.items() if uri in held and not is_over_limit)
         return {*kept.listed, *earlier, *bases}
@@ -541,7 +538,13 @@ class MirrorCurator:
         wanted = [uri for uri in wanted if uri not in self._stranded]
         if self._free_bytes < 0:  # An unfinished copy must not grow until room has been made for all of it.
             wanted = [uri for uri in wanted if self._held[uri].whole or uri in self._keeper.saved]
-        self._keeper.companions.want_previews_of(previews := self._previews_that_fit())
+        previews, may_delete = (
+            self._previews_that_fit(),
+            not (self._is_limit_outdated or self._copies.held_by),
+        )
+        self._keeper.companions.want_previews_of(
+            previews if may_delete else self._held, may_delete=may_delete
+        )
         self._copies.other_bytes = self._reserved + self._replaced + sum(previews.values())
         self._keeper.set_wanted_collections([*wanted, *self._new_copies_that_fit()])
 

@@ -95,6 +95,7 @@ class MirroredCompanions:
         self._awaits_descriptions = False
         self._previews: dict[ShareUri, _Previews] = {}
         self._owners: dict[_Previews, list[ShareUri]] = {}  # Those that are wanted, with their collections.
+        self._may_delete = False
         self._tidied_for: Mapping[_Previews, object] | None = None
         self._earlier: dict[_Previews, Path] = {}  # The former previews of the same collection.
         self._troubles: dict[str, WaitingEvent] = {}
@@ -137,12 +138,12 @@ class MirroredCompanions:
         self._awaits_descriptions = bool(trouble)
         self._news.notify()
 
-    def want_previews_of(self, collections: Iterable[ShareUri]) -> None:
+    def want_previews_of(self, collections: Iterable[ShareUri], *, may_delete: bool = True) -> None:
         owners = defaultdict(list)
         for uri in filter(self._previews.__contains__, collections):
             owners[self._previews[uri]].append(uri)
-        if owners != self._owners:
-            self._owners = dict(owners)
+        if (owners, may_delete) != (self._owners, self._may_delete):
+            self._owners, self._may_delete = dict(owners), may_delete
             links = {self._descriptions, *(one.link for one in owners)}
             self._troubles = {link: one for link, one in self._troubles.items() if link in links}
 
@@ -171,13 +172,13 @@ class MirroredCompanions:
                 )
                 if self._tidied_for is not owners and mirror.knows_what_it_wants:
                     with contextlib.suppress(OSError, StoreError):  # The next review tries again.
-                        tidy = partial(self._tidy, [*owners])
+                        tidy = partial(self._tidy, [*owners], self._may_delete)
                         self._earlier = await self._host.await_blocking_job(mirror.job_queue, tidy)
                         self._tidied_for = owners
                 for one in (one for one in held if one not in keepers):
                     keepers.spawn(one, self._keep(one))
 
-    def _tidy(self, wanted: Iterable[_Previews]) -> dict[_Previews, Path]:
+    def _tidy(self, wanted: Iterable[_Previews], may_delete: bool) -> dict[_Previews, Path]:
         """Deletes all other previews, but for those that their successors can reuse, which it returns."""
         disk, folder = self._disk, self._folder
         names, earlier = {one.folder_name: one for one in wanted}, dict[_Previews, Path]()
@@ -189,7 +190,7 @@ class MirroredCompanions:
                 disk.rename(folder / name, folder / same)
             elif later and names[later] not in earlier and self._is_saved(name) and not self._is_saved(later):
                 earlier[names[later]] = folder / name
-            else:
+            elif may_delete:
                 delete_working_files(disk, folder / name, within=MIRRORED_PREVIEWS_FOLDER)
         return earlier
 

@@ -4,11 +4,9 @@ import contextlib
 from collections.abc import Mapping
 from functools import partial
 
-from lanternfish.archive.covers import MAX_COVER_SOURCE_IMAGE_BYTES
 from lanternfish.archive.previews import PREVIEWS_FOLDER, PreviewCache, pictures_in
 from lanternfish.client.events import HashingStarted
 from lanternfish.client.task import Task
-from lanternfish.manifest import ManifestFile
 from lanternfish.store import SharedPath
 
 # An edition waits for its previews for about this long at most. The next one makes more.
@@ -17,11 +15,6 @@ MAX_PREVIEWING_S = 600.0
 
 async def make_previews(task: Task, collections: Mapping[str, SharedPath]) -> str | None:
     """Makes those that the home lacks, and deletes all others. Returns a remark if some are left to make."""
-
-    def make(collection: SharedPath, file: ManifestFile) -> None:
-        if picture := collection.read_verified_file("/".join(file.path), MAX_COVER_SOURCE_IMAGE_BYTES):
-            cache.add(file, picture)
-
     host, home, last = task.host, task.client.library.home, task.client.choices.published_edition
     cache, job = PreviewCache(home.path), partial(host.await_blocking_job, "covers")
     pictures = {path: pictures_in(one.manifest) for path, one in collections.items()}
@@ -37,9 +30,7 @@ async def make_previews(task: Task, collections: Mapping[str, SharedPath]) -> st
                     left += 1
                     continue
                 await job(partial(home.ensure_folder, PREVIEWS_FOLDER))
-                if not await job(cache.has_room):
-                    raise OSError(None, "too little room")
-                await job(partial(make, collections[path], file))
+                await job(partial(cache.make, collections[path], file))
             except OSError as error:
                 obstacle, left = f"the home's disk cannot take them ({error.strerror})", left + 1
     with contextlib.suppress(OSError):

@@ -309,7 +309,7 @@ class SeedingTask(TransferTask):
         refused = (
             self.transfer.refusal and f"The last request failed, and issued no link: {self.transfer.refusal}."
         )
-        file_warnings = _joined([seed.file_warning for seed in self._seeds()])
+        file_warnings = _joined([seed.file_warning or seed.previews_warning for seed in self._seeds()])
         warnings = _joined([self._warnings, *(damage.notice for damage in self._damage.values())])
         return _joined(
             [refused, self._unserved_notice(), self._earlier_links_notice(), file_warnings or warnings]
