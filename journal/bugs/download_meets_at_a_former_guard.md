@@ -12,12 +12,12 @@ emptied or restored home had forgotten which guards it had used.
 
 **Fix.** No download uses a former guard. If the other relays are dead, or there are none, it waits and says so. So that there is one, seeding never takes the
 network's last unused `seed` relay while another guard works, or has failed for less than a minute. A node that also downloads keeps it free until its other guards
-are delisted. Each guard, and now each spare that is contacted, is also noted in a file beside the home (`runtime/former_guards.py`). A home that is a mount point, or
-may not write there, has no such file, and is a new home once it has been emptied.
+are delisted. Each guard, and now each spare that is contacted, is also noted in a file beside the home (`runtime/former_guards.py`). A home that is a mount point can have
+no such file, so it refuses to begin hidden seeding, and advises a folder inside the volume. That keeps the file on the volume, which may be encrypted. One that seeds hidden
+already, or may not write beside itself, as under the shipped systemd unit, is still a new home once it has been emptied. So is any home whose whole volume is replaced.
 
 **Test.** `test_a_download_waits_for_a_dead_relay_rather_than_meet_at_a_former_guard` and `test_a_download_never_meets_at_a_former_guard` in
 `tests/onion/test_seed_guards.py`, and `tests/runtime/test_former_guards.py`.
-What is still open is shown by the strict expected failure `test_a_home_that_is_a_mount_point_knows_its_former_guards_once_it_is_emptied`.
 
 **Cost.** With two or three `seed` relays, a hidden seeder has one lane fewer, and is unreachable for a minute if the others fail. A home that has used every `seed`
 relay cannot download from public seeders until another is listed. That includes homes that shared under release 0.2.0 in a network with three or fewer. The file

@@ -2,8 +2,13 @@
 
 import shutil
 
+import pytest
+
 from lanternfish import system
+from lanternfish.runtime import Refused
 from lanternfish.runtime.former_guards import MAX_FORMER_GUARDS, FormerGuards
+from tests.library.rig import offer
+from tests.store.rig import put
 
 IDS = [bytes([number]) * 16 for number in range(MAX_FORMER_GUARDS + 2)]
 
@@ -38,3 +43,16 @@ def test_nothing_is_written_through_a_planted_link(tmp_path):
     file.symlink_to(target)
     FormerGuards(home).add(IDS[1])
     assert not target.read_bytes()
+
+
+def test_a_home_that_is_a_mount_point_begins_no_hidden_seeding_but_a_folder_in_it_does(tmp_path, monkeypatch):
+    for module in "store.mounts", "library.roles":
+        monkeypatch.setattr(f"lanternfish.{module}.is_mounted_volume", lambda path: path.name == "volume")
+    papers, home = put(tmp_path / "papers", {"a": b"a"}), tmp_path / "volume/home"
+    with pytest.raises(Refused, match=r"--home .*home"):
+        offer(papers, home.parent)
+    offer(papers, home)
+    FormerGuards(home).add(IDS[0])
+    shutil.rmtree(home)
+    home.mkdir()
+    assert FormerGuards(home).read() == IDS[:1]

@@ -27,6 +27,7 @@ from lanternfish.library.requests import (
     seeder_visibility_of,
 )
 from lanternfish.runtime.errors import Refused
+from lanternfish.store.mounts import is_mounted_volume
 
 if TYPE_CHECKING:
     from lanternfish.library.database import Database
@@ -55,6 +56,10 @@ HIDDEN_BESIDE_RELAY_MESSAGE = (
 HIDDEN_AFTER_RELAY_MESSAGE = (
     "This home has run a relay, whose address is still in old lists, and could give away who shares these"
     " files. Share publicly, or wait until this computer has another address. Then delete {}, and try again."
+)
+HIDDEN_ON_MOUNT_POINT_MESSAGE = (
+    "This home is the top folder of a disk, so it has no place beside it for the list of the relays that"
+    " learn your address, which must outlast a restore. To share hidden, use a folder on that disk: --home {}"
 )
 
 
@@ -152,6 +157,8 @@ class SeedingRoles:
             raise Refused(HIDDEN_AFTER_RELAY_MESSAGE.format(state))
         if not kind_of_home(self._home):
             kind = _visibility_so_far(choices := self._read_choices())
+            if wanted == "hidden" and not kind and is_mounted_volume(self._home.path.resolve()):
+                raise Refused(HIDDEN_ON_MOUNT_POINT_MESSAGE.format(self._home.path / "home"))
             for id, transfer in choices.transfers.items() if kind is None else ():
                 if seeder_visibility_of(transfer.request) == other:
                     raise Refused(
