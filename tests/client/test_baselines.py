@@ -4,7 +4,9 @@ import contextlib
 import os
 import re
 import shutil
+import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -134,6 +136,17 @@ def test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal(shelf, 
         assert "private/names (removed)" in shelf.share(**terms)
         assert shelf.check()["accepted"] == ["private/names"]
     assert not shelf.unsound()
+
+
+def test_nobody_accepts_unasked_the_loss_of_a_withdrawn_file_that_had_been_kept(shelf, monkeypatch):
+    shelf.share({"private/master": b"master"})
+    shelf.share(exclude=("private",), person=True)
+    monkeypatch.setattr("lanternfish.library.inventories.time", Mock(time=lambda: time.time() + 86400))
+    shelf.share({"more": b"more"}, person=True)
+    (shelf.path / "private/master").unlink()
+    for _ in range(2):
+        shelf.share(person=True)
+        assert shelf.unsound() == ["private/master"]
 
 
 def test_a_person_accepts_only_the_deletion_of_a_withdrawn_file_and_only_if_it_had_gone(shelf):

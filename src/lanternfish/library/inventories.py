@@ -1,6 +1,7 @@
 """Stores each path's inventory with its record, and enters the files of each new link. Everything blocks."""
 
 import contextlib
+import time
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
@@ -27,6 +28,8 @@ from lanternfish.store import LOCAL_DISK, FileSelectionRules, LocalCollection, S
 from lanternfish.store.selection import join_truncated
 
 MAX_CHANGES_NAMED = 200  # In a link's notice. The next check logs them all.
+# A file that goes this soon after its withdrawal has been destroyed. One that was kept longer is a master.
+DESTROYING_WITHIN_S = 3600
 
 
 class StoredInventory(NamedTuple):
@@ -118,6 +121,10 @@ def prepare_link_entry(
         differing = (name for name in answered if name in old.files and now.get(name) != old.files[name])
         accepted = {*differing, *{*old.unconfirmed}.intersection(answered)} - downloaded.keys()
         new = old.with_link(found, accepted)
+        left_out = (name for name in new.files.keys() - now.keys() if _is_left_out(found.path, name, rules))
+        since = {name: old.withdrawn_at.get(name, int(time.time())) for name in sorted(left_out)}
+        earlier = {name: at for name, at in old.withdrawn_at.items() if name in new.files and name not in now}
+        new = replace(new, withdrawn_at=earlier | since)
         return stored, new.in_download(download) if download else new, accepted
 
     def commit(draft: LibrarySnapshot) -> None:
@@ -146,13 +153,15 @@ def prepare_link_entry(
 
 def find_deleted_excluded_files(
     database: Database, choices: LibrarySnapshot, root: str, rules: FileSelectionRules
-) -> list[str]:
-    """Returns the inventory's files that the rules exclude, and that have gone."""
-    inventory = load_inventory(database, choices, root, root).inventory
-    excluded = (
-        name for name in (inventory.files if inventory else ()) if name and rules.excludes(parts_of(name))
-    )
-    return [name for name in excluded if not _is_left_out(Path(root), name, rules)]
+) -> dict[str, bool]:
+    """Returns the inventory's excluded files that have gone, each with whether it was only just withdrawn."""
+    inventory = load_inventory(database, choices, root, root).inventory or LOST_INVENTORY
+    excluded = (name for name in inventory.files if name and rules.excludes(parts_of(name)))
+    return {
+        name: 0 <= time.time() - inventory.withdrawn_at.get(name, 0) < DESTROYING_WITHIN_S
+        for name in excluded
+        if not _is_left_out(Path(root), name, rules)
+    }
 
 
 def _is_left_out(root: Path, name: str, rules: FileSelectionRules) -> bool:

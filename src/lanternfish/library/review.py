@@ -307,13 +307,18 @@ class _Asker:
     def _destroyed_files(self, root: str) -> list[str]:
         """Returns the excluded files whose deletion is meant. It changes no link, so no question names them.
 
-        A script has to name each one, so that it cannot hide the loss of a private master.
+        Each has to be named, so that nobody hides the loss of a private master, unless a person has only just
+        withdrawn it.
         """
         is_attended, rules = not self._requests[root].unattended, self._review.selections[root].rules
         if not ((is_attended or self._named) and _has_had_exclusions(self._draft, root)):
             return []
         gone = find_deleted_excluded_files(self._database, self._before, root, rules)
-        return [name for name in gone if is_attended or Path(root, name) in self._named]
+        return [
+            name
+            for name, is_fresh in gone.items()
+            if (is_attended and is_fresh) or Path(root, name) in self._named
+        ]
 
     def _needing_code(
         self, root: str, found: Comparison, is_strict: bool, is_waived: bool
