@@ -7,12 +7,13 @@ from random import Random
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S
 from lanternfish.client.tasks.citations import resolve_link
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
-from lanternfish.manifest.citation import Citation
+from lanternfish.manifest.citation import Citation, ListedCollection
 from lanternfish.rendezvous.client import QuorumLookup
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
@@ -238,7 +239,7 @@ def test_fetching_a_catalogue_reports_no_download(owner, reader):
 
 
 def test_a_former_public_publisher_finds_the_edition_of_its_new_computer(world, owner, tmp_path):
-    catalogue, link = publish_papers(owner, public=True)
+    catalogue, _ = publish_papers(owner, public=True)
     owner.call("remove", id=owner.client.choices.publications()[0])
     successor = SimulatedDaemon(world, tmp_path / "successor")
     successor.home.mkdir(exist_ok=True)
@@ -246,7 +247,9 @@ def test_a_former_public_publisher_finds_the_edition_of_its_new_computer(world, 
     with pytest.raises(Refused, match="newer"):
         publish_papers(successor, "letters", public=True)
     _, newer = publish_papers(successor, "letters", public=True)
-    found = owner.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="letters"))
+    found = owner.call(
+        "resolve", link=successor.call("cite", link=newer, catalogue=catalogue, name="letters")
+    )
     assert (found["link"], found["notice"]) == (newer, None)
 
 
@@ -347,3 +350,35 @@ def test_a_link_without_a_checksum_that_may_be_cut_leads_to_no_shorter_name(owne
         owner.call("resolve", link=str(Citation.find(whole[:-1])))
     offered = re.findall(r"lanternfish:\S+", str(question.value))
     assert [owner.call("resolve", link=one)["link"] for one in offered] == [links["box1"], links["box10"]]
+
+
+def on_a_new_computer(world, owner, tmp_path):
+    owner.kill()
+    world.sim.run(200)  # The relays forget its edition.
+    (new := tmp_path / "new/home").mkdir(parents=True)
+    shutil.copy(owner.home / "catalogue.key", new)
+    return SimulatedDaemon(world, new.parent)
+
+
+def test_an_export_gives_a_new_computer_its_lasting_links_back(world, owner, tmp_path):
+    box = put(owner.folder / "box-1", {"a": b"voice"})
+    owner.do("publish", paths=[str(box)], title="Harbour")
+    owner.agree("publish", keep=True, moved=[(str(box), voices := str(box.rename(box.with_name("voices"))))])
+    [cited] = re.findall(r"lanternfish:collection-[^\"]+", exported := owner.call("export"))
+    new = on_a_new_computer(world, owner, tmp_path)
+    new.agree("publish", paths=[voices], title="Harbour", csv=exported)
+    assert new.call("resolve", link=cited)["link"] == new.call("search")["collections"][0]["link"]
+
+
+def test_a_link_without_an_id_leads_to_no_namesake_that_a_new_computer_has_listed(world, owner, tmp_path):
+    early, late = (str(put(owner.folder / year / "photos", {"a": year.encode()})) for year in ("10", "20"))
+    key = CatalogueUri.parse(owner.do("publish", paths=[early], title="Harbour")["link"]).key
+    cited = str(ListedCollection(key, "photos"))
+    assert owner.call("resolve", link=cited)
+    new = on_a_new_computer(world, owner, tmp_path)
+    for title in "Harbour", "The harbour":
+        new.agree("publish", paths=[late], title=title)
+        with pytest.raises(Refused, match="may have been another"):
+            new.call("resolve", link=cited)
+    new.agree("publish", paths=[late], lasting_names={late: "photos"})
+    assert new.call("resolve", link=cited)

@@ -89,6 +89,8 @@ class CatalogueEntry(msgspec.Struct, frozen=True, gc=False):  # That saves 16 by
     cited_as: str | msgspec.UnsetType = msgspec.UNSET  # The name in its lasting link, if that is not `name`.
     # Drawn at random when the collection is first listed, and kept from one edition to the next.
     id: str | msgspec.UnsetType = msgspec.UNSET
+    # Set if its publisher cannot tell whether another collection has had its lasting name.
+    needs_id: bool | msgspec.UnsetType = msgspec.UNSET
     # This changes whenever a link of the collection is taken down, and not when one is merely replaced.
     takedowns: NonNegativeCount | msgspec.UnsetType = msgspec.UNSET
     # The day on which it was first listed, or last gained files. A time would show when its publisher works.

@@ -143,6 +143,20 @@ def draft_edition(
             -len(names[path]),
         )
 
+    lacks_history = bool(
+        transfer.supersedes
+        or choices.current_settings.restored_at
+        or (last and any(one.needs_id for one in last.collections))
+    )
+
+    def needs_id(path: str) -> bool:
+        """Whether a link without an id may have been made for another collection of this name."""
+        if path in request.lasting_names:
+            return False
+        if (entry := describer.last_entry(path)) and entry.lasting_name == names[path]:
+            return bool(entry.needs_id)
+        return lacks_history and path not in succession.predecessors
+
     cited_path = {
         str(readings[path].shared_path.manifest.uri): path for path in sorted(readings, key=claim_to_name)
     }
@@ -180,6 +194,7 @@ def draft_edition(
             earlier=earlier or msgspec.UNSET,
             cited_as=cited_as,
             id=ids[cited_path[item.link]],
+            needs_id=needs_id(cited_path[item.link]) or msgspec.UNSET,
             takedowns=takedowns or msgspec.UNSET,
             added=before.added if before and before.files >= item.files else today,
             described=described[path].reference or msgspec.UNSET,

@@ -114,7 +114,9 @@ def describe_missing_history(database: Database, choices: LibrarySnapshot, roots
         f"This home {'has been restored, and ' * is_restored}may lack the catalogue's history. It has found"
         " no newer edition so far, but there may be one that left out some of these files, or lists other"
         " collections. If another copy of the key may be in use, or the key was replaced after the backup,"
-        " first run `lanternfish catalogue rekey`. To confirm is to start afresh."
+        " first run `lanternfish catalogue rekey`. To confirm is to start afresh. That ends the lasting"
+        " link of each collection that is new to this home, unless you import an export with --csv, or give"
+        " the link to --cite-as."
     )
 
 

@@ -19,6 +19,7 @@ from lanternfish.library.cover_files import cover_fault
 from lanternfish.library.database import Database
 from lanternfish.library.described_files import FileFinder, merged
 from lanternfish.library.descriptions import as_description
+from lanternfish.library.keys import catalogue_uri_if_any
 from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.lineage import links_allowed_elsewhere
 from lanternfish.library.requests import (
@@ -29,7 +30,7 @@ from lanternfish.library.requests import (
 )
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.stated_rules import bind_rules
-from lanternfish.library.succession import Succession, links_listed_for
+from lanternfish.library.succession import Succession, find_succession, links_listed_for
 from lanternfish.library.validation import (
     absolute_path,
     normalise_share_link,
@@ -176,7 +177,11 @@ def interpret_publication(
     if not ended.isdisjoint(allowed):
         raise Refused("An edition cannot be both allowed and ended, so it counts as ended. Publish again.")
     ended.update(link for link in (unsigned.end_editions if unsigned else ()) if link not in allowed)
-    names = [(listed_as(path), name, _as_lasting_link(name)) for path, name in request.lasting_names.items()]
+    exported = {path: row.cited for path, row in imported.items() if row.cited}
+    names = [
+        (listed_as(path), name, _as_lasting_link(name))
+        for path, name in (*recovered_lasting_links(database, exported), *request.lasting_names.items())
+    ]
     # A collection that has nothing left since its takedown must not hold up the others.
     down = {*(choices.published_edition.taken_down or ())} if choices.published_edition else ()
     unasked = (one for one in listings if one.link in down and one.path not in request.paths)
@@ -204,7 +209,7 @@ def interpret_publication(
         if request.keep and (edition := choices.published_edition)
         else request.kept_from,
         exported_rows=request.exported_rows
-        | {path: (row.line, row.lasting_name) for path, row in imported.items() if row.lasting_name},
+        | {path: (row.line, row.cited.name) for path, row in imported.items() if row.cited},
         lasting_names={path: cited.name if cited else name for path, name, cited in names},
         lasting_ids=request.lasting_ids | {path: cited.id for path, _, cited in names if cited and cited.id},
         # If this request fails too, the next one must know what was left out on purpose.
@@ -259,6 +264,21 @@ def _is_empty(choices: LibrarySnapshot, root: str, asked: FileSelectionRules) ->
         found = select_files_to_share(LOCAL_DISK, Path(root), rules)
         return bool(rules.barred_by) or not (found.files or found.unacceptable)
     return False
+
+
+def recovered_lasting_links(
+    database: Database, exported: Mapping[str, ListedCollection]
+) -> list[tuple[str, str]]:
+    """Returns the lasting links in an export of this catalogue that the home has lost, each with its path."""
+    if not (exported and (uri := catalogue_uri_if_any(database.home))):
+        return []
+    succession = find_succession(database, {path: str(_root_of(path)) for path in exported})
+    known = {name for one in (*succession.listed, *succession.retired) for name in one.lasting_names}
+    return [
+        (path, str(cited))
+        for path, cited in exported.items()
+        if cited.catalogue_key == uri.key and cited.name not in known and path not in succession.predecessors
+    ]
 
 
 def _as_lasting_link(name: str) -> ListedCollection | None:

@@ -43,7 +43,7 @@ class Row(NamedTuple):
 
     line: int
     description: CollectionDescription
-    lasting_name: str | None  # Of the collection for which the row was exported.
+    cited: ListedCollection | None  # The collection for which the row was exported.
     files: dict[str, DublinCore]  # What other rows say about its files.
 
 
@@ -196,8 +196,8 @@ def _columns(row: list[str]) -> list[str]:
 
 def _row(
     columns: list[str], row: list[str], by_name: dict[str, list[str]]
-) -> tuple[str, str | None, CollectionDescription, str | None]:
-    """Returns a row's collection, any file, its description, and the name in its lasting link."""
+) -> tuple[str, str | None, CollectionDescription, ListedCollection | None]:
+    """Returns a row's collection, any file, its description, and its lasting link."""
     if len(row) != len(columns):
         raise ValueError(f"the row has {len(row)} cells, and the heading has {len(columns)}")
     if is_export := not {*REPORT_COLUMNS}.isdisjoint(columns):
@@ -233,7 +233,7 @@ def _row(
         found[0],
         row[columns.index(FILE)] if FILE in dict(cells) else None,
         description,
-        cited.name if isinstance(cited, ListedCollection) else None,
+        cited if isinstance(cited, ListedCollection) else None,
     )
 
 

@@ -100,6 +100,12 @@ def find_listed(
             f" '{shown(named[0][1].lasting_name)}' than the one that this link was made for."
             " Search the catalogue."
         )
+    for item in (item for _, item in named if item.needs_id and not id):
+        raise Refused(
+            f"This link names no collection's id, and '{shown(item.lasting_name)}' may have been another"
+            " collection when it was made. If you mean the present one, use"
+            f" {ListedCollection(uri.key, item.lasting_name, item.id or '')}"
+        )
     if len({reading for reading, _ in found}) > 1:
         raise Refused(format_as_sentence(UNCLEAR_END_MESSAGE))
     if len(found) != 1:
