@@ -7,7 +7,9 @@
 **Cause.** The key was made by the first publication, so it could be backed up only afterwards.
 
 **Fix.** The page's first publication asks for a folder, makes the key and copies it there, and only then publishes. A box declines that, and the
-reminder then stays. The commands still only remind, since a script cannot be asked.
+reminder then stays. A first publication at a terminal asks the same, and takes `no`. It goes on after 45 s without an answer,
+since a script may have a terminal. A script is still only reminded: refusing its first publication would break every one that follows the guide, where
+`catalogue backup` comes next.
 
 **Test.** `tests/cli/test_first_backup.py`.
 

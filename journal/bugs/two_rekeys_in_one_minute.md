@@ -14,8 +14,13 @@ signed. `publish` then says to run `rekey` again.
 A new computer whose clock was behind drew a generation that was too low (K20). This was thought impossible to fix, but both computers use the
 master key's file. So each generation is noted in a hidden file beside it, and the date of the home's signed list is a floor too.
 
-Open: with another copy of the master key, or a write-protected one, nothing tells of a key that was dated later than both the new computer's clock
-and its list. Once that key is used, the next `publish` reports a newer edition, and `rekey` then revokes it.
+With another copy of the master key, or a write-protected one, nothing tells of a key that was dated ahead. So no such key is made any more. Unless
+the home's list is from the last hour, `rekey` first fetches one, as `doctor` does, and refuses if the clock is over an hour ahead of it or five
+minutes behind, or if none arrives in 30 s. `--trust-clock` overrides that (`test_rekey_makes_no_key_by_a_clock_that_the_network_contradicts` in
+`tests/cli/test_rekeying.py`).
+
+Open: a key that an earlier release has dated ahead, or one from a home that has no network or is unconfirmed, and so can ask nobody. Once that key is
+used, the next `publish` reports a newer edition, and `rekey` then revokes it.
 
 **Test.** `test_a_new_key_outranks_an_unused_one_from_the_same_minute` and `test_a_key_that_does_not_outrank_the_last_editions_signs_nothing` in
 `tests/library/test_keys.py`. `test_a_new_key_outranks_an_unused_one_from_a_faster_clock` tests the note.

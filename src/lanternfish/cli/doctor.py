@@ -10,6 +10,7 @@ import shutil
 import socket
 import sqlite3
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple
@@ -47,6 +48,7 @@ MIN_RELAYS_FOR_HIDDEN_SEEDERS = 8
 # client.
 MAX_RELAY_LIST_FUTURE_S = 300
 MAX_RELAY_LIST_AGE_S = 3600
+CLOCK_PATIENCE_S = 30.0
 
 
 class DiagnosticResult(NamedTuple):
@@ -334,6 +336,18 @@ def check_udp_buffer_sizes(udp: UdpSockets) -> DiagnosticResult:
         advice = "For more than about 50 Mbit/s, have root run: sysctl -w net.core.rmem_max=4194304"
         return DiagnosticResult("UDP buffer", "warning", found, advice)
     return DiagnosticResult("UDP buffer", "ok", found)
+
+
+def why_clock_is_doubted(common: CommonOptions) -> str | None:
+    """Compares the clock with the home's list, or else with a new one, if the home may contact a network."""
+    if not (network := common.network_if_configured) or _is_unconfirmed(common.home):
+        return None
+    if check_clock_skew(time.time() - common.home.time_of_saved_list(network)).verdict == "ok":
+        return None
+    found = next((one for one in _join(common, CLOCK_PATIENCE_S) if one.check == "clock"), None)
+    if not found:
+        return "could not be compared with the network's"
+    return None if found.verdict == "ok" else found.found
 
 
 def check_clock(directory_client: DirectoryClient, unix_time: float) -> DiagnosticResult:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from lanternfish.cli.consent import perform_with_consent
+from lanternfish.cli.consent import ask_for_first_backup, perform_with_consent
 from lanternfish.cli.named_paths import WatchedPath, watched
 from lanternfish.cli.options import (
     CommonOptions,
@@ -27,7 +27,6 @@ from lanternfish.cli.output import (
     print_json,
     print_notice,
     print_result,
-    replace_control_characters,
 )
 from lanternfish.cli.work import (
     connect_on_any_network,
@@ -36,6 +35,7 @@ from lanternfish.cli.work import (
 )
 from lanternfish.host import Event
 from lanternfish.manifest import shown
+from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.client.limits import Limits
@@ -209,14 +209,16 @@ def publish(
 
         (print_json if common.json else _show_changes)(preview_edition(library, wanted) | skipped)
     else:
+        if is_attended(common):
+            ask_for_first_backup(library.database, wanted.paths)
         perform_with_consent(
             common, "publish", [wanted], limits, print_event_json if common.json else print_event
         )
 
 
 def _signable(text: str) -> str:
-    """Replaces control characters, but keeps the soft hyphens and direction marks that pasted text has."""
-    return re.sub("[^\u00ad\u200e\u200f]+", lambda run: replace_control_characters(run[0]), text)
+    """Replaces control characters, and bytes that were no text. Every other character is the user's."""
+    return re.sub(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]", "\N{REPLACEMENT CHARACTER}", text)
 
 
 def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | CollectionDescription]":
@@ -299,17 +301,24 @@ def backup(common: CommonOptions, folder: str) -> None:
 
 @click.command()
 @click.argument("lasting", metavar="FILE", type=WatchedPath(dir_okay=False, path_type=Path))
+@click.option("--trust-clock", is_flag=True, help="Date the key by this clock, whatever the network says.")
 @common
-def rekey(common: CommonOptions, lasting: Path) -> None:
+def rekey(common: CommonOptions, lasting: Path, trust_clock: bool) -> None:
     """Replace the key that signs editions, and keep the catalogue's link.
 
     FILE holds the catalogue's master key, and belongs on a disk that you can lock away. The first time, the
     master key is moved there from the home. The command takes up to a minute.
     """
+    from lanternfish.cli.doctor import why_clock_is_doubted
     from lanternfish.library.database import Database
     from lanternfish.library.keys import load_or_create_signer, rotate_working_key
     from lanternfish.library.subscriptions import SubscriptionTable
 
+    if not trust_clock and (doubt := why_clock_is_doubted(common)):
+        raise Refused(
+            f"This computer's clock {doubt}. Keys are ranked by their dates, so a wrong one may revoke"
+            " nothing, or be hard to revoke. Set the clock, or add --trust-clock if it is right."
+        )
     # Keys are ranked by the minute in which they were made, and another computer may have made one in this.
     next_minute = (time.time() // 60 + 1) * 60
 
