@@ -13,7 +13,7 @@ must have gone before the request. After a script's link the check still fails, 
 **Test.** `test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal` and the two after it in `tests/client/test_baselines.py`.
 
 **A lost master.** That also accepted the loss of a file which had been withdrawn months before, and kept. The inventory now notes when a link first left each
-file out, and a person's link accepts a deletion only within an hour of that. Later the check fails, as it does after a script's link
+file out, and a person's link accepts a deletion only if its folder's date is within an hour of that. Later the check fails, as it does after a script's link
 (`test_nobody_accepts_unasked_the_loss_of_a_withdrawn_file_that_had_been_kept`). The hour is a guess. Within it, a loss and this bug's own scene are the same
 steps on the same files, so one of the two must get the wrong answer.
 

@@ -6,7 +6,6 @@ import re
 import shutil
 import time
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -138,12 +137,11 @@ def test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal(shelf, 
     assert not shelf.unsound()
 
 
-def test_nobody_accepts_unasked_the_loss_of_a_withdrawn_file_that_had_been_kept(shelf, monkeypatch):
+def test_nobody_accepts_unasked_the_loss_of_a_withdrawn_file_that_had_been_kept(shelf):
     shelf.share({"private/master": b"master"})
     shelf.share(exclude=("private",), person=True)
-    monkeypatch.setattr("lanternfish.library.inventories.time", Mock(time=lambda: time.time() + 86400))
-    shelf.share({"more": b"more"}, person=True)
     (shelf.path / "private/master").unlink()
+    os.utime(shelf.path / "private", (0, time.time() + 86400))  # That was a day later.
     for _ in range(2):
         shelf.share(person=True)
         assert shelf.unsound() == ["private/master"]

@@ -37,7 +37,7 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     # The files on which an earlier release's records disagreed, so that nobody knows the right version.
     unconfirmed: tuple[str, ...] = ()
     unlogged: tuple[str, ...] = ()  # The files whose changes an answer has accepted since the last check.
-    # When a link first left out each file that its owner has withdrawn, in seconds since the epoch.
+    # When a link first left out each withdrawn file, as a Unix time. It is 0 once the file has been kept.
     withdrawn_at: dict[str, int] = {}
     is_checked: bool = False  # Whether a check has taken the path for more than a plain download.
     is_lost: bool = False  # Whether the stored inventory was damaged. Only `verify --accept` ends that.

@@ -1,7 +1,6 @@
 """Stores each path's inventory with its record, and enters the files of each new link. Everything blocks."""
 
 import contextlib
-import time
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
@@ -122,7 +121,9 @@ def prepare_link_entry(
         accepted = {*differing, *{*old.unconfirmed}.intersection(answered)} - downloaded.keys()
         new = old.with_link(found, accepted)
         left_out = (name for name in new.files.keys() - now.keys() if _is_left_out(found.path, name, rules))
-        since = {name: old.withdrawn_at.get(name, int(time.time())) for name in sorted(left_out)}
+        asked_at = database.guard.stamp.changed_at
+        since = {name: old.withdrawn_at.get(name, asked_at) for name in sorted(left_out)}
+        since = {name: at if asked_at - at < DESTROYING_WITHIN_S else 0 for name, at in since.items()}
         earlier = {name: at for name, at in old.withdrawn_at.items() if name in new.files and name not in now}
         new = replace(new, withdrawn_at=earlier | since)
         return stored, new.in_download(download) if download else new, accepted
@@ -154,14 +155,22 @@ def prepare_link_entry(
 def find_deleted_excluded_files(
     database: Database, choices: LibrarySnapshot, root: str, rules: FileSelectionRules
 ) -> dict[str, bool]:
-    """Returns the inventory's excluded files that have gone, each with whether it was only just withdrawn."""
+    """Returns the inventory's excluded files that have gone, each with whether it went once withdrawn."""
     inventory = load_inventory(database, choices, root, root).inventory or LOST_INVENTORY
     excluded = (name for name in inventory.files if name and rules.excludes(parts_of(name)))
     return {
-        name: 0 <= time.time() - inventory.withdrawn_at.get(name, 0) < DESTROYING_WITHIN_S
+        name: _has_gone_soon_after(place_of(Path(root), name), inventory.withdrawn_at.get(name, 0))
         for name in excluded
         if not _is_left_out(Path(root), name, rules)
     }
+
+
+def _has_gone_soon_after(place: Path, withdrawn_at: int) -> bool:
+    """A deletion dates the folder that had the file. A clock may be coarse, hence the second's grace."""
+    with contextlib.suppress(OSError):
+        folder = next(filter(None, map(LOCAL_DISK.stat, place.parents)))
+        return bool(withdrawn_at) and -1 <= folder.modified / 1e9 - withdrawn_at < DESTROYING_WITHIN_S
+    return False
 
 
 def _is_left_out(root: Path, name: str, rules: FileSelectionRules) -> bool:
