@@ -111,3 +111,15 @@ def test_the_rights_of_a_group_do_not_pass_to_another(tmp_path):
     ):
         LocalDisk().copy_permissions(old, new)
     assert new.stat().st_mode & 0o777 == 0o700
+
+
+def test_a_groups_folder_stays_closed_in_a_service_that_may_not_set_its_bit(tmp_path):
+    def fchmod(file, mode, real=os.fchmod):
+        if mode & stat.S_ISGID:
+            raise PermissionError(errno.EPERM, "not permitted")
+        real(file, mode)
+
+    (maps := get(tmp_path, FIRST)).chmod(0o2770)
+    with mock.patch.object(os, "fchmod", fchmod):
+        get(tmp_path, SECOND, replace="maps")
+    assert maps.stat().st_mode & 0o777 == 0o770
