@@ -17,4 +17,5 @@ eviction ask it through `shared_among`. A repair pauses every command's download
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** At first the paths that are being checked, and the turns of repairs, were the node's too. A `verify --accept` then waited behind another
+command's repair of that path, for as long as that waited for a seeder. An older scene, `waiting_repair_undoes_accepted_edit`, showed it. They are each command's again.

@@ -1,6 +1,8 @@
 """A daemon and the commands beside it get one answer to each question about their home."""
 
 import errno
+from functools import partial
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -8,10 +10,11 @@ import pytest
 from lanternfish.client.client import Client
 from lanternfish.client.limits import Limits
 from lanternfish.client.permit import PERMIT_LIFETIME_S
+from lanternfish.client.tasks.verify import inspect
 from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import DownloadRequest, ShareRequest
+from lanternfish.library.requests import DownloadRequest, FixityCheckOptions, ShareRequest
 from lanternfish.runtime import Home
 from lanternfish.store import LocalDisk
 from tests.client.test_hung_disks import Hung, share
@@ -20,7 +23,7 @@ from tests.client.test_reconciling import served
 from tests.client.test_tidy_mirrors import files_in
 from tests.client.test_tidy_mirrors import mirror as mirror
 from tests.daemon.test_reading_room import follow, listed, publish
-from tests.store.rig import put
+from tests.store.rig import put, rot
 
 
 def command_beside(daemon):
@@ -58,12 +61,26 @@ def test_a_repair_pauses_another_commands_download(owner, reader):
     reader.sim.run_until(lambda: task.goal_reached, 60)
 
 
-def test_an_exclusion_takes_effect_while_a_download_is_resumed_on_a_hung_disk(owner, reader, hang):
+def test_a_repair_that_waits_for_a_seeder_holds_up_no_other_commands_check(owner, reader):
+    maps = Path(reader.do("get", link=share(owner, "maps")["link"], to=str(reader.folder))["saved"])
+    owner.kill()
+    rot(maps / "tape")
+    reader.call("verify", paths=[str(maps)])
+    reader.sim.run_until(lambda: reader.client.repairing, 60)
+    check = command_beside(reader).start_one_shot(
+        partial(inspect, maps, FixityCheckOptions(repair=False)), None
+    )
+    reader.sim.run_until(lambda: check.is_finished, 10)
+
+
+def test_an_exclusion_takes_effect_while_a_download_is_resumed_on_a_hung_disk(
+    owner, reader, hang, monkeypatch
+):
     id = owner.call("get", link=share(reader, "films")["link"], to=str(owner.folder / "nas"))["id"]
     owner.call("pause", id=id)
     letters = str(put(owner.folder / "letters", {"letter": b"letter", "names": b"names"}))
     owner.do("share", path=letters)
-    hang()
+    monkeypatch.setattr("lanternfish.library.library.has_staging_folder", Mock(side_effect=Hung))
     owner.client.host.spawn(owner.api.handle_request("resume", {"id": id}), print)
     owner.sim.run(2)
     Library(Home(owner.home)).accept_requests(ShareRequest(letters, exclude=("names",)))

@@ -10,9 +10,11 @@ through `listeners`.
 
 import contextlib
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import cache, partial
 from operator import attrgetter
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from lanternfish.client.agenda import Agenda
@@ -39,7 +41,7 @@ from lanternfish.client.waits import (
     wait_for_catalogue_key,
 )
 from lanternfish.directory import Network, Side
-from lanternfish.host import ConditionVariable, Host, no_op_callback
+from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
 from lanternfish.host import Event as Report
 from lanternfish.library import requests
 from lanternfish.library.changes import DerivedValues, keys_with
@@ -123,6 +125,9 @@ class Client:
         self.news = ConditionVariable(host, self.node.news)
         self.home_news, self.checks = self.node.news, self.node.checks
         self.repairing = self.checks.repairing
+        # A repair may wait long for a seeder, so these two must hold up no other command.
+        self.repair_turns = defaultdict[str, Semaphore](lambda: Semaphore(host, 1))
+        self.paths_being_checked: set[Path] = set()
         self.on_failure: Callable[[Exception], object] = host.on_failed_service  # Of a reconciliation.
         self._closed = False
         self.reason_to_suspend: WaitingEvent | None = None

@@ -64,8 +64,6 @@ class ChecksInHome:
     def __init__(self, node_host: Host) -> None:
         # Each disk has one fixity check at a time, because it is fastest when it is read sequentially.
         self.turns = defaultdict[str, Semaphore](lambda: Semaphore(node_host, 1))
-        self.repair_turns = defaultdict[str, Semaphore](lambda: Semaphore(node_host, 1))
-        self.paths: set[Path] = set()
         self.repairing: list[str] = []  # The link of each repair.
         self.unlogged_repairs = 0  # Those that were stopped, and have yet to log what they replaced.
 
@@ -80,6 +78,8 @@ class TaskContext(Protocol):
     news: ConditionVariable
     home_news: ConditionVariable
     checks: ChecksInHome
+    repair_turns: defaultdict[str, Semaphore]
+    paths_being_checked: set[Path]
     agenda: Agenda["TransferTask"]
     repairing: list[str]
 

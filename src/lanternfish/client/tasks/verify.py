@@ -82,7 +82,7 @@ async def inspect(
             if inspection.is_repair_due:
                 one_shot.finishes_if_abandoned = True
                 on_repair()
-                await _repair_and_log(inspection, client.checks.repair_turns[disks[0]], one_shot)
+                await _repair_and_log(inspection, client.repair_turns[disks[0]], one_shot)
             elif any(one.get("intact") is False for one in entries):
                 for task in client.transfers_in_home():
                     task.reopen_copy(str(inspection.holding.manifest.uri))
@@ -172,7 +172,7 @@ async def _claim_path(real: Path, one_shot: OneShotTask) -> contextlib.ExitStack
     def is_free() -> bool:
         return not any(real.is_relative_to(other) or other.is_relative_to(real) for other in claimed)
 
-    claimed, news = one_shot.client.checks.paths, one_shot.client.home_news
+    claimed, news = one_shot.client.paths_being_checked, one_shot.client.news
     if not is_free():
         one_shot.emit_event(_QUEUED)
         await news.wait_until(is_free)
