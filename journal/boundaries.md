@@ -21,8 +21,8 @@ waits for that. No care inside the process helps. So such work has to be in anot
 If the home's own disk hangs, every command waits anyway, so work on that disk stays where it is. The keeper is started by the command that has the node, and so
 has its view. It asks for the node as a daemon does, and ends with its last session.
 
-A takeover makes hashing and checks begin again, which may cost hours. So the node does not move while either is running. A disk that hangs in that time
-can still keep the first command from ending.
+A takeover makes hashing and checks begin again, which may cost hours. But a `verify` that has not needed the network needs no node either. Asked for the node, it gives
+up the lock and its guests, and reads on by itself. During any other hashing, check or repair, the node does not move to a keeper.
 
 **A killed holder.** The system closes a descriptor only when the last thread that shares it has gone, so a command that was killed while its own disk hung kept the
 home's lock. Looking for a dead holder in `/proc` would have needed a second lock, and fails across containers. A thread can instead take a table of descriptors
@@ -31,6 +31,8 @@ whose node is silent tries the lock, since its connection stays open.
 
 **Ctrl-Z.** Ending the node at each Ctrl-Z would have restarted a long check at every `bg`. A node without guests therefore only lets go of its lock and socket,
 and stands still. When it wakes, it goes on if the lock is free and the saved guards are as it left them. Otherwise it saves nothing more, ends, and joins the next node.
+A Python program does the same, unless it has its own handler. A suspended command is then on no node, so each that shares marks the `run` folder, and while
+any does, pruning spares every path that has a link.
 
 ## Honour a view, or refuse it?
 
@@ -40,6 +42,8 @@ and stands still. When it wakes, it goes on if the lock is free and the saved gu
 | Mounts, root, groups | Honoured if each path of the request leads both processes to the same inode, with the same rights | Services with `PrivateTmp` differ in every namespace, but seldom at the paths that they use. |
 | Network namespace | Refused, unless the request cannot send | One node has one socket, and two nodes would undo the fifth promise. |
 | Release | Refused | The node would ignore what a newer request means. |
+
+A caller that would be refused first asks what the node's running requests need. If it could serve them all itself, it takes the node, unless that is a daemon's.
 
 ## What it costs
 
@@ -67,9 +71,24 @@ at each. A stage is reached by a gate in whichever process does the work, so not
 - A publisher or a mirror that was alone reported `sharing` for the catalogue's own file, and a guest did not.
 - A daemon logged a stopped repair as a failed one, and a command did not.
 
+## What a tester then found
+
+Half an hour on real processes gave eleven scenes. Six came from these changes.
+
+| scene | mistake |
+|---|---|
+| A daemon accepted damage for a `verify` that SIGTERM had ended | Only Ctrl-C told it. It now watches the connection. |
+| `prune` deleted what a suspended `share` was sharing | We took the node's table for the whole home, just after letting commands leave it. |
+| Parallel downloads into a new folder were refused | The folder appeared between the caller's look and the node's. |
+| A keeper kept the view of a service that had ended, and `fg` ended a share | Whoever had the node kept it, however unfit. |
+| Ctrl-Z, or a second command, made a check begin again; a guest's hung disk kept one from exiting | A check was tied to a node that it did not use. |
+| A suspended program held every command | We had left a program's signals alone, even those that it does not handle. |
+| A download's lock and ledger had the wrong modes, in two scenes | They are not made by `write`. |
+
 ## Left
 
-- After SIGSTOP, and after Ctrl-Z of a Python program, whose signals are its own, the others wait and say so.
+- After SIGSTOP, the others wait and say so. So they do after Ctrl-Z of a program that has its own handler, or that opened the home outside its main thread.
+- While a command hashes a share or repairs, another's disk can still keep it from ending. If Ctrl-Z or a daemon takes its node, that work begins again.
 - A process that is killed while a disk hangs keeps the locks of its downloads until that disk answers.
 - A daemon that was started elsewhere takes the node all the same, and commands that it cannot serve then fail.
 - The home's lock keeps out no second computer on a network drive.

@@ -9,8 +9,8 @@ its lock outlived it, and every later command waited. So they did after a Ctrl-Z
 a disk, or while it is suspended.
 
 **Fix.** Once commands share a node and use another disk than the home's, a process of its own takes the node. The lock is held by a thread
-that shares no descriptors, and so ends with a kill. A command lets go of the node before Ctrl-Z stops it. [The journal](../boundaries.md)
-has the alternatives, and what is left.
+that shares no descriptors, and so ends with a kill. A command or a program lets go of the node before Ctrl-Z stops it. [The
+journal](../boundaries.md) has the alternatives, and what is left.
 
 **Test.** In `tests/cli/test_standpoints.py`, from `test_a_suspended_command_holds_up_no_other` to
 `test_a_keeper_ends_with_the_last_command`.

@@ -11,11 +11,12 @@ whole node.
 **Cause.** Each caller has its own `Client`, which knew only its own transfers, checks and copy of the settings.
 
 **Fix.** `SharedNode` answers for the home: its transfers, its publications, its checks and repairs, and its stored limits. Pruning and
-eviction ask it through `shared_among`. A repair pauses every command's download of its collection.
+eviction ask it through `shared_among`. A repair pauses every command's download of its collection. A command that is suspended is on no
+node (`prune_deletes_what_a_suspended_command_shares`), so while any command shares or publishes, every path with a link is spared.
 
-**Test.** `tests/client/test_whole_home.py`.
+**Test.** `tests/client/test_whole_home.py`, and `test_pruning_spares_what_a_suspended_command_shares` in `tests/cli/test_standpoints.py`.
 
-**Cost.** None.
+**Cost.** A copy that was once shared is neither pruned nor evicted while some other `share` or `catalogue publish` runs without a daemon.
 
 **Failed attempts.** At first the paths that are being checked, and the turns of repairs, were the node's too. A `verify --accept` then waited behind another
 command's repair of that path, for as long as that waited for a seeder. An older scene, `waiting_repair_undoes_accepted_edit`, showed it. They are each command's again.

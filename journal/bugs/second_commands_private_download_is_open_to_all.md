@@ -10,7 +10,7 @@
 folders under it, whether it is stricter or looser than the node's. A folder's default access list still takes the place of any umask.
 
 **Test.** `test_it_does_what_it_would_do_alone` in `tests/cli/test_every_way.py` compares every mode. There, each of the two umasks allows
-something that the other does not.
+something that the other does not. `tests/runtime/test_disks.py` covers a download's lock and ledger, which the first version had missed.
 
 **Cost.** One `lstat` for each write, only if the two umasks differ. The stored requests have a new field, `umask`.
 

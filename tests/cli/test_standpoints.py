@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from lanternfish.daemon import standpoint
 from tests.cli.conftest import TIMEOUT, wait_for
 from tests.cli.test_one_node import node_of, running, seeded, share
 from tests.cli.ways import Scene, Trial
@@ -18,6 +19,29 @@ from tests.store.rig import put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux")]
 needs_root = pytest.mark.skipif(sys.platform != "linux" or os.geteuid(), reason="it needs root")
+
+
+# Only the end of the connection can then show that a caller has gone.
+WITHOUT_HEARTBEAT = """
+from lanternfish.daemon import followers, server
+followers.HEARTBEAT_INTERVAL_S = 3600
+async def finish(*arguments, real=server.ApiServer._finish):
+    await real(*arguments)
+    open(gates + "finished", "w").close()
+server.ApiServer._finish = finish
+"""
+COUNTING_CHECKS = """
+from lanternfish.client.tasks.fixity_check import FixityCheck
+def verify(check, real=FixityCheck.verify):
+    with open(gates + "checks", "a") as checks:
+        checks.write("!")
+    real(check)
+FixityCheck.verify = verify
+"""
+
+
+def also_running(trial, code):
+    trial.command[2] = trial.command[2].replace("gates, held =", code + "gates, held =")
 
 
 def start_node(person, kind):
@@ -42,6 +66,10 @@ def in_container(person, folder, at):
 def test_a_path_that_leads_the_node_to_other_files_is_refused(archivist, kind):
     start_node(archivist, kind)
     data = put(archivist.folder / "data", {"box/donors": b"private", "whole/inner/donors": b"private"})
+    # The node's own use of the folder keeps it from moving to the newcomer.
+    archivist.start("share", put(data / "whole/inner/kept", {"file": os.urandom(9)}), "--public").wait_for(
+        "sharing"
+    )
     link, command = share(archivist, "maps", "--public").link, archivist.command
     in_container(archivist, put(archivist.folder / "own", {"box/poster": b"poster"}), data)
     for argv in (
@@ -54,7 +82,7 @@ def test_a_path_that_leads_the_node_to_other_files_is_refused(archivist, kind):
     in_container(archivist, archivist.folder / "own/box", data / "whole/inner")
     assert "finds other files" in archivist.refusal("share", data / "whole", "--public")
     assert archivist.ask("verify", data / "box")["file_count"] == 1
-    assert not (data / "in").exists() and seeded(archivist) <= {"first", "maps"}
+    assert not (data / "in").exists() and seeded(archivist) <= {"first", "maps", "kept"}
 
 
 @needs_root
@@ -144,20 +172,79 @@ def test_a_suspended_command_holds_up_no_other(archivist, reader):
     assert [one.terminate() for one in (first, second, third)] == [0, 0, 0]
 
 
-def test_a_check_that_is_suspended_by_itself_goes_on_where_it_was(tmp_path, network_file):
+def test_a_check_that_is_suspended_goes_on_where_it_was(tmp_path, network_file):
     with Trial(tmp_path / "trial", network_file, {}) as trial:
         put(trial.files / "tapes", {"film": b"film"})
+        also_running(trial, COUNTING_CHECKS)
         as_job(trial)
         trial.begin(Scene(("verify", "{files}/tapes")), "reading")
-        [before] = running(trial)
         suspend(trial.caller)
-        (trial.gates / "reading").touch()  # A second reading would stop there.
-        trial.ask("home", "show")
+        share(trial, "other")
         trial.caller.process.send_signal(signal.SIGCONT)
-        wait_for(lambda: running(trial))
-        assert (trial.gates / "reading").exists() and running(trial)[0]["node_pid"] == before["node_pid"]
         trial.open_gate(waits=False)
-        assert trial.caller.process.wait(TIMEOUT) == 0
+        assert trial.caller.process.wait(TIMEOUT) == 0 and len(trial.caller.said("checked")) == 1
+        assert (trial.gates / "checks").read_text() == "!"
+
+
+def test_a_suspended_program_holds_up_no_command(tmp_path, network_file):
+    with Trial(tmp_path / "trial", network_file, {}) as trial:
+        as_job(trial)
+        trial.begin(Scene(("call", "None"), until="returned"), "done")
+        suspend(trial.caller)
+        share(trial, "other")
+
+
+def test_pruning_spares_what_a_suspended_command_shares(archivist, reader):
+    def publish_and_mirror(*options):
+        argv = "catalogue", "publish", papers, "--title", "Papers", "--public", *options
+        link = (publisher := archivist.start(*argv)).wait_for("published")["link"]
+        mirror = reader.start("catalogue", "mirror", link, "--to", reader.folder / "mirror", "--public")
+        mirror.wait_for("mirrored")
+        assert mirror.terminate() == publisher.terminate() == 0
+        return link
+
+    papers = put(archivist.folder / "papers", {"letter": os.urandom(99)})
+    publish_and_mirror()
+    [old] = reader.folder.glob("mirror/*/papers")
+    put(papers, {"reply": os.urandom(99)})
+    prune = "catalogue", "prune", publish_and_mirror("--all-new-files"), "--to", reader.folder / "mirror"
+    assert reader.ask(*prune)["copies"]
+    as_job(reader)
+    (sharing := reader.start("share", old, "--public")).wait_for("sharing")
+    suspend(sharing)
+    reader.ask(*prune, "--confirm", reader.ask(*prune)["code"])
+    assert (old / "letter").exists()
+
+
+def test_a_daemon_accepts_nothing_for_a_command_that_has_been_killed(tmp_path, network_file):
+    with Trial(tmp_path / "trial", network_file, {}) as trial:
+        trial.ask("verify", tapes := put(trial.files / "tapes", {"film": b"film"}))
+        put(tapes, {"film": b"cut"})
+        also_running(trial, WITHOUT_HEARTBEAT)
+        trial.daemon()
+        trial.begin(Scene(("verify", "{files}/tapes", "--accept")), "reading")
+        trial.caller.kill()
+        wait_for(lambda: (trial.gates / "finished").exists(), 30)
+        trial.open_gate(waits=True)
+        assert trial.run("verify", tapes, "--no-repair").returncode == 1
+
+
+@needs_root
+def test_a_command_takes_the_node_from_one_that_cannot_serve_it(archivist):
+    data, command = put(archivist.folder / "data", {"box/poster": b"poster"}), archivist.command
+    in_container(archivist, put(archivist.folder / "own", {"box/donors": b"private"}), data)
+    first = share(archivist, "first", "--public")
+    archivist.command = command
+    (second := archivist.start("share", data / "box", "--public")).wait_for("sharing")
+    assert node_of(archivist, first, second) == second.process.pid
+    wait_for(lambda: seeded(archivist) == {"first", "box"})
+
+
+def test_a_folder_that_is_made_between_two_looks_is_the_same_folder(tmp_path):
+    paths, here = {str(tmp_path / "new/inner"): True}, standpoint.Standpoint.here()
+    before = standpoint.look_at(paths)
+    (tmp_path / "new/inner").mkdir(parents=True)
+    standpoint.require_same_files(here, here, paths, before, standpoint.look_at(paths))
 
 
 @pytest.fixture

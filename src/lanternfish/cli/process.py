@@ -57,25 +57,6 @@ def heeding_signals(stop: Callable[[], object]) -> Iterator[None]:
         yield
 
 
-@contextlib.contextmanager
-def heeding_suspension(meanwhile: Callable[[], contextlib.AbstractContextManager[object]]) -> Iterator[None]:
-    """Has Ctrl-Z stop this process only inside `meanwhile`."""
-
-    def suspend(number: int, _: object) -> None:
-        signal.signal(number, signal.SIG_DFL)
-        try:
-            with meanwhile():
-                signal.raise_signal(number)
-        finally:
-            signal.signal(number, suspend)
-
-    with contextlib.ExitStack() as handlers:
-        for number in system.SUSPEND_SIGNALS:
-            if signal.getsignal(number) == signal.SIG_DFL:
-                handlers.callback(signal.signal, number, signal.signal(number, suspend))
-        yield
-
-
 class NodeProcess(contextlib.ExitStack):
     """The socket, event loop and control socket of a daemon, a relay, a directory or the doctor.
 

@@ -17,7 +17,7 @@ from lanternfish.cli import full_disk
 from lanternfish.cli.background_log import warning_in_background
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json, print_notice
-from lanternfish.cli.process import error_for_early_stop, heeding_signals, heeding_suspension, note_signal
+from lanternfish.cli.process import error_for_early_stop, heeding_signals, note_signal
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.directory import Network
 from lanternfish.host import Event as Report
@@ -106,7 +106,6 @@ def session(
     with (
         warning_in_background(),
         heeding_signals(node.stop),
-        heeding_suspension(node.standing_aside),
         contextlib.closing(node),
     ):
         yield node

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from lanternfish.client.task import OneShotTask, Task
 from lanternfish.host import ConditionVariable, PathQueue, SilentDiskError
 from lanternfish.store import disks_of
 
@@ -15,6 +16,11 @@ if TYPE_CHECKING:
 POLL_INTERVAL_S = 0.25
 # The work on these queues may take hours, and would begin again on another node.
 _LONG_READINGS = "hashing ", "verifying "
+
+
+def _would_lose_much(task: Task) -> bool:
+    is_repair = isinstance(task, OneShotTask) and task.finishes_if_abandoned
+    return is_repair or any(queue.startswith(_LONG_READINGS) for queue in task.awaited_queues() if queue)
 
 
 class DiskSharing:
@@ -56,8 +62,10 @@ class DiskSharing:
         return True
 
     def _is_reading(self) -> bool:
-        watchdog = self._host.watchdog
-        return any(one.startswith(_LONG_READINGS) for one in {*watchdog.busy_queues} - watchdog.silent)
+        """A check of this process's own is no reason to stay, since it goes on without the node."""
+        clients = (one.client for one in self._runner.sessions if one.is_guest or not one.is_self_contained)
+        tasks = (task for one in clients for task in (*one.transfers.values(), *one.one_shot_tasks.values()))
+        return any(_would_lose_much(task) for task in tasks if task.is_running and not task.silent_disk_wait)
 
     async def _leave(self) -> None:
         """The keeper asks for the node as a daemon does. If none can be had, the work stays here."""

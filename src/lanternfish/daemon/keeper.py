@@ -10,15 +10,17 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from lanternfish import system
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets, call_api_method
 from lanternfish.runtime.control_socket import NODE_SILENT_AFTER_S, node_socket_path
 
-ROLE = "keeper"  # While its lock is held, no command takes the node.
+ROLE = "keeper"  # While its lock is held, no other command takes the node.
 START_PATIENCE_S = 20.0  # How long it waits for the node, and then for a first session.
 RETRY_S = 0.02
+CLAIM_PATIENCE_S = 0.2  # Commands take the lock of ROLE for a moment, to see whether it is free.
 
 
 def start(home: Home) -> "subprocess.Popen[bytes] | None":
@@ -38,18 +40,25 @@ def start(home: Home) -> "subprocess.Popen[bytes] | None":
     return process
 
 
+def wait_for_node(home: Home, points: dict[str, list[str]]) -> Callable[[], None] | None:
+    """Asks for the node until its lock is free, and collects its points. Hold the lock of ROLE meanwhile."""
+    gives_up_at = time.monotonic() + START_PATIENCE_S
+    while not home.is_role_locked("daemon") and time.monotonic() < gives_up_at:
+        if unlock := home.lock_for_node():
+            return unlock
+        with contextlib.suppress(OSError, Refused):
+            points |= call_api_method(node_socket_path(home), "stop", timeout=NODE_SILENT_AFTER_S)
+        time.sleep(RETRY_S)
+    return None
+
+
 def _keep(home: Home) -> None:
     from lanternfish.daemon.runner import NodeRunner
 
     with contextlib.ExitStack() as running, contextlib.ExitStack() as claim:
-        claim.enter_context(home.lock_role(ROLE, RETRY_S * 10))
-        points, gives_up_at = dict[str, list[str]](), time.monotonic() + START_PATIENCE_S
-        while not (unlock := home.lock_for_node()):
-            if home.is_role_locked("daemon") or time.monotonic() > gives_up_at:
-                return
-            with contextlib.suppress(OSError, Refused):
-                points |= call_api_method(node_socket_path(home), "stop", timeout=NODE_SILENT_AFTER_S)
-            time.sleep(RETRY_S)
+        claim.enter_context(home.lock_role(ROLE, CLAIM_PATIENCE_S))
+        if not (unlock := wait_for_node(home, points := dict[str, list[str]]())):
+            return
         running.callback(unlock)
         claim.close()
         udp = running.enter_context(contextlib.closing(UdpSockets(None, None)))

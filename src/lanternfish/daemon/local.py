@@ -27,6 +27,7 @@ from lanternfish.daemon import keeper, standpoint
 from lanternfish.daemon.remote import proxy_variables
 from lanternfish.daemon.runner import NodeRunner
 from lanternfish.daemon.session import CLOSED_MESSAGE, PROGRAM, Memory, Message, Terms, requests_in
+from lanternfish.daemon.suspension import suspend_only_inside
 from lanternfish.directory import Network
 from lanternfish.host import no_op_callback
 from lanternfish.library.database import Database
@@ -48,7 +49,7 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.02  # Between attempts to take the lock or to reach its holder.
 ENDING_PATIENCE_S = 2.0  # A caller that is ending waits this long for another process's node to answer.
 STANDING_ASIDE_PATIENCE_S = 2.0  # A command that is being suspended waits this long for its node to let go.
-# A guest that differs from its node leaves the next one to the others, which it might have to refuse.
+# Root, as a guest, leaves the next node to the home's owner, who could not reach it.
 OUTSIDER_DELAY_S = 1.0
 FORBIDDEN_PATIENCE_S = 1.0  # A socket that a killed process has left is replaced sooner than this.
 NODE_IS_SILENT = WaitingEvent("node", NODE_IS_SILENT_CAUSE, None)
@@ -105,6 +106,11 @@ class HomeNode:
         self._may_run_node = threading.Lock()  # Held with the home's lock, or else during a suspension.
         self._is_awake = threading.Event()
         self._is_awake.set()
+        self._end_suspending = suspend_only_inside(self._standing_aside)
+        self._claim: contextlib.ExitStack | None = (
+            None  # Set while it is asking for the node.
+        )
+        self._unmark: Callable[[], None] | None = None
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
@@ -127,12 +133,13 @@ class HomeNode:
                 self._failure = Refused(CLOSED_MESSAGE, "stopped")
                 self._hang_up()
             self._thread.join()
+            self._end_suspending()
         crash, self._crash = self._crash, None
         if crash:
             raise crash
 
     @contextlib.contextmanager
-    def standing_aside(self) -> Iterator[None]:
+    def _standing_aside(self) -> Iterator[None]:
         """Meanwhile this process holds up no other, and so may be suspended."""
         self._is_awake.clear()
         if runner := self.runner:
@@ -294,6 +301,9 @@ class HomeNode:
                     self._attend()
         except BaseException as error:
             self._failure = self._failure or error
+        self._end_claim()
+        if self._unmark:
+            self._unmark()
         with self._lock:
             self._failure = self._failure or Refused(CLOSED_MESSAGE, "stopped")
             for _, replies in [*self._unanswered.values()]:
@@ -303,12 +313,30 @@ class HomeNode:
         """A daemon or a keeper that is starting has the first claim."""
         self._may_run_node.acquire()
         try:
-            if not any(map(self._home.is_role_locked, ("daemon", keeper.ROLE))):
+            if self._claim:
+                self._unlock = keeper.wait_for_node(self._home, self._memory["points"])
+            elif not any(map(self._home.is_role_locked, ("daemon", keeper.ROLE))):
                 self._unlock = self._home.lock_for_node()
         finally:
+            self._end_claim()
             if not self._unlock:
                 self._may_run_node.release()
         return bool(self._unlock)
+
+    def _claim_node(self) -> bool:
+        """Asks for the node in the place of being refused, if this process could serve all its sessions."""
+        call = partial(call_api_method, node_socket_path(self._home), timeout=NODE_SILENT_AFTER_S)
+        with contextlib.suppress(OSError, Refused), contextlib.ExitStack() as claim:
+            standpoint.require_fit_to_serve(self._terms.standpoint, standpoint.ask(call), call("needs"))
+            claim.enter_context(self._home.lock_role(keeper.ROLE, keeper.CLAIM_PATIENCE_S))
+            self._memory["points"] |= call("stop")
+            self._claim = claim.pop_all()
+        return bool(self._claim)
+
+    def _end_claim(self) -> None:
+        if self._claim:
+            self._claim.close()
+        self._claim = None
 
     def _let_go(self) -> None:
         if unlock := self._unlock:
@@ -329,6 +357,7 @@ class HomeNode:
             running.callback(driver.close)
             self.runner = runner = running.enter_context(contextlib.closing(NodeRunner(self._home, driver)))
             running.callback(setattr, self, "runner", None)
+            runner.let_go = self._let_go
             send = runner.attach(self._terms_with_memory(), self._hear, is_guest=False)
             runner.try_to_listen()
             with self._linked(send, lambda: driver.call_soon_threadsafe(runner.stop)):
@@ -353,7 +382,7 @@ class HomeNode:
         else:
             with contextlib.suppress(OSError):
                 self._converse(sees_same_files=node.files == self._terms.standpoint.files)
-            if node != self._terms.standpoint and not self._failure:
+            if node.account != self._terms.standpoint.account and not self._failure:
                 time.sleep(OUTSIDER_DELAY_S)
         self._reached_at = monotonic()
         time.sleep(RETRY_S)
@@ -400,6 +429,10 @@ class HomeNode:
                     self._memory[table].pop(key, None)
                 else:
                     self._memory[table][key] = record
+                    if table == "transfers" and not self._unmark and msgspec.to_builtins(record).get("roots"):
+                        self._unmark = self._home.note_offering()
+        if message.get("reason") == standpoint.REASON and (self._claim or self._claim_node()):
+            return  # What was refused goes to the next node.
         with self._lock:
             if asked := self._unanswered.pop(message.get("id", -1), None):
                 asked[1].put(message)

@@ -1,6 +1,7 @@
 """Runs the home's node, in the one process that holds the home's lock, for all who use that home."""
 
 import contextlib
+import itertools
 import logging
 import os
 import threading
@@ -59,6 +60,8 @@ class NodeRunner:
         self._conversations: set[Conversation] | None = set()
         self._closing = threading.Lock()
         self._is_stopping = False
+        self.let_go: Callable[[], object] = no_op_callback  # Releases the home's lock, in a command.
+        self.has_let_go = False
         driver.listeners.append(self._pass_on)
 
     def add(self, client: Client) -> None:
@@ -82,7 +85,7 @@ class NodeRunner:
     def try_to_listen(self) -> None:
         """Work that needs no room goes on without a socket. The other commands then wait, and say so."""
         with contextlib.suppress(OSError, Refused):
-            if not self._is_stopping:
+            if not (self._is_stopping or self.has_let_go):
                 self.listen()
 
     def go_online(self, network: Network) -> Network:
@@ -123,6 +126,25 @@ class NodeRunner:
         self.driver.stop(now + SHUTDOWN_DELAY_S * bool(self.node.user))
         return points
 
+    def give_up(self, now: float) -> Points:
+        """Leaves the home to another node. This process's own check goes on, since it would begin again."""
+        if self._is_stopping or not self._has_only_a_check_of_its_own:
+            return self.stop(now)
+        points, self.has_let_go = self.node.points, True
+        for guest in (one for one in self.sessions if one.is_guest):
+            guest.hand_over()
+            guest.client.stop(now)
+            guest.client.library.roles.release_all()
+        self._close_to_guests()
+        self.driver.save_now()
+        self.driver.become_onlooker()
+        self.let_go()
+        return points
+
+    @property
+    def _has_only_a_check_of_its_own(self) -> bool:
+        return any(not one.is_guest and one.is_self_contained for one in self.sessions)
+
     def stand_aside(self, away: Callable[[], bool], now: float) -> None:
         """Leaves the home to other commands while this process is suspended.
 
@@ -130,8 +152,8 @@ class NodeRunner:
         Its work then goes on where it was, unless another node has changed the home's guards meanwhile.
         """
         read_state = UnchangingState(self.home.path / "user.db").load
-        if self._is_stopping or self._conversations or not self._server:
-            self.stop(now)
+        if self._is_stopping or self._conversations or self._has_only_a_check_of_its_own or not self._server:
+            self.give_up(now)
             return
         self._server.close()
         self._server, is_saved, before = None, self.driver.save_now(), read_state()
@@ -141,14 +163,17 @@ class NodeRunner:
             self.driver.become_onlooker()
             self.stop(self.driver.now())
 
-    def close(self) -> None:
-        """Saves the traffic count and the downloads' progress. Call this after the event loop has ended."""
+    def _close_to_guests(self) -> None:
         if self._server:
             self._server.close()
         with self._closing:
-            conversations, self._conversations = self._conversations or (), None
+            conversations, self._conversations, self._server = self._conversations or (), None, None
         for conversation in conversations:
             conversation.end()
+
+    def close(self) -> None:
+        """Saves the traffic count and the downloads' progress. Call this after the event loop has ended."""
+        self._close_to_guests()
         if self.meter:
             self.meter.close()
         for client in self._clients:
@@ -167,13 +192,13 @@ class NodeRunner:
 
         def begin(now: float) -> None:
             try:
-                if not self._is_stopping:
+                if not (self._is_stopping or self.has_let_go):
                     begun.append(Session(self, library, terms, send, is_guest=is_guest))
             except Exception as error:
                 send(refusal_of(error))
 
         def take(message: Envelope | None, now: float) -> None:
-            for session in () if self._is_stopping else begun:
+            for session in () if self._is_stopping or (message and is_guest and self.has_let_go) else begun:
                 try:
                     session.take(message, now)
                 except Exception as error:
@@ -195,9 +220,12 @@ class NodeRunner:
             return standpoint.answer({})
         if method == "status":
             return self.driver.call_and_wait(self._status)
-        if method != "stop" or any(client.library.database.for_daemon for client in self._clients):
+        if method not in ("needs", "stop") or any(one.library.database.for_daemon for one in self._clients):
             raise Refused("This socket answers only 'status'. Run `lanternfish daemon` for more.")
-        return self.driver.call_and_wait(self.stop)
+        if method == "needs":
+            each = self.driver.call_and_wait(lambda _: [one.accepted_requests for one in self.sessions])
+            return standpoint.describe_needs([*itertools.chain(*each)], self.home)
+        return self.driver.call_and_wait(self.give_up)
 
     def _status(self, now: float) -> dict[str, Any]:
         sessions = [session.terms.describe(now) for session in self.sessions]
@@ -225,9 +253,8 @@ class NodeRunner:
                 conversation.send(message)
 
         try:
-            if (terms := next(messages := conversation.messages(), {})).get("standpoint", {}).get(
-                "release"
-            ) != __version__:
+            terms = next(messages := conversation.messages(), {})
+            if terms.get("standpoint", {}).get("release") != __version__:
                 raise Refused(standpoint.OTHER_RELEASE_MESSAGE, standpoint.REASON)
             take = self.attach(msgspec.convert(terms, Terms), send, is_guest=True)
             try:

@@ -177,6 +177,18 @@ class Session:
         await self.client.news.wait_until(lambda: not self._is_committing(), COMMIT_PATIENCE_S)
         self.stop(self._host.now)
 
+    @property
+    def accepted_requests(self) -> list[Message]:
+        is_running = self._is_restored and not self._is_stopped
+        return requests_in(msgspec.to_builtins(self._told)) if is_running else []
+
+    @property
+    def is_self_contained(self) -> bool:
+        """Whether all its work is a check that has not needed the network, and so needs no node."""
+        checks = self.client.one_shot_tasks.values()
+        is_checking = self.terms.command == "verify" and any(one.is_running for one in checks)
+        return is_checking and not (self.client.network or any(one.finishes_if_abandoned for one in checks))
+
     def hand_over(self) -> None:
         """Tells the caller its memory for the last time. Unanswered messages go to the next node."""
         if self._is_restored:
@@ -208,6 +220,9 @@ class Session:
         if self.terms.network is None:
             raise Refused(self.terms.why_offline)
         self._require_running()
+        if self._runner.has_let_go:
+            self._runner.stop(self._host.now)  # The work begins again on the home's node.
+            return
         self.terms.standpoint.require_route_of(self._runner.standpoint)
         if self._is_restored and not self._calls:  # A command that is starting waits for room for this.
             self._runner.listen()
@@ -259,6 +274,9 @@ class Session:
     async def _answer(self, op: str, name: str, request: Message | None, sights: Sights) -> Any:
         await self.client.news.wait_until(lambda: self._is_restored)
         if request and name not in self._streams:
+            if self._runner.has_let_go:
+                self._runner.stop(self._host.now)
+                await self._host.wait_until_cancelled()
             offer = getattr(self._api.decode(request), "request", None)
             restricts = isinstance(offer, ShareRequest | PublishCatalogueRequest) and takes_something_back(
                 offer

@@ -138,7 +138,8 @@ def look_at(paths: Iterable[str]) -> Sights:
         inner = disks_of(real)[1:] if nearest == real else []
         sights[path] = {
             "missing": len(real.parts) - len(nearest.parts),
-            "files": [_identity(nearest), *sorted(map(_identity, inner))],
+            "files": [*map(_identity, (nearest, *nearest.parents))],
+            "inner": sorted(map(_identity, inner)),
             "owner": _identity(nearest, "st_uid"),
             "read": os.access(nearest, os.R_OK),
             "write": os.access(nearest, os.W_OK),
@@ -157,7 +158,7 @@ def require_same_files(
 ) -> None:
     for path, is_saved_to in paths.items():
         one, other = callers.get(path, {}), nodes[path]
-        if any(one.get(field) != other[field] for field in ("missing", "files")):
+        if not (one and _lead_to_same_files(one, other)):
             difference = f"finds other files at {path}, as in another container"
         elif not _has_same_rights(caller, node, one, other, is_saved_to):
             difference = f"has another account, or other rights to {path}"
@@ -166,9 +167,32 @@ def require_same_files(
         raise Refused(f"The process that runs this home's node {difference}. {_ADVICE}", REASON)
 
 
+def _lead_to_same_files(one: Json, other: Json) -> bool:
+    """A folder may have been made between the two looks, so they are compared where both found something."""
+    if not (one["missing"] or other["missing"]) and one["inner"] != other["inner"]:
+        return False
+    depth = max(one["missing"], other["missing"])
+    first, second = (sight["files"][depth - sight["missing"] :][:1] for sight in (one, other))
+    return bool(first == second)
+
+
+def describe_needs(requests: list[Json], home: Home) -> Json:
+    """Says what the running requests need of whichever process carries them out. This blocks."""
+    paths = paths_used_by(requests, home)
+    return {"may_send": any(map(may_send, requests)), "paths": paths, "sights": look_at(paths)}
+
+
+def require_fit_to_serve(own: Standpoint, node: Standpoint, needs: Json) -> None:
+    if own.account != node.account:
+        raise Refused("That node belongs to another account.")
+    if needs["may_send"]:
+        node.require_route_of(own)
+    require_same_files(node, own, needs["paths"], needs["sights"], look_at(needs["paths"]))
+
+
 def _has_same_rights(caller: Standpoint, node: Standpoint, one: Json, other: Json, is_saved_to: bool) -> bool:
     if caller.account == node.account:
-        return all(one[right] == other[right] for right in ("read", "write"))
+        return one["missing"] != other["missing"] or all(one[to] == other[to] for to in ("read", "write"))
     # Root gives what it saves to the folder's owner, whose process would thus leave the same.
     is_as_root_would = not caller.account[0] and other["owner"] == node.account[:1] and other["write"]
     return bool(one["read"] == other["read"] and (is_as_root_would or not is_saved_to))

@@ -171,9 +171,37 @@ class ControlServer:
                 if self._streams.acquire(blocking=False):
                     place.release()
                     place = self._streams
-                _send_stream(stream, channel, may_pause=place is self._streams)
+                with self._finishing_at_hang_up(reply.get("stream"), channel):
+                    _send_stream(stream, channel, may_pause=place is self._streams)
         finally:
             place.release()
+
+    @contextlib.contextmanager
+    def _finishing_at_hang_up(self, name: object, channel: ControlChannel) -> Iterator[None]:
+        """Only a failed heartbeat would show that a caller has gone, and its check might commit until then.
+
+        This is only for a caller that has named its stream. Any other may just have shut its sending half.
+        """
+
+        def watch() -> None:
+            with contextlib.suppress(OSError):
+                channel.receive(1)
+            with contextlib.suppress(OSError, Refused):
+                if not is_over.is_set():
+                    self._answer("finish", {"stream": name})
+
+        if not name:
+            yield
+            return
+        channel.set_timeout(CONVERSATION_TIMEOUT_S)
+        is_over, watcher = threading.Event(), threading.Thread(target=watch, daemon=True)
+        watcher.start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            channel.shut_down()
+            watcher.join()
 
     def _reply(self, line: bytes) -> dict[str, Any]:
         try:
@@ -183,7 +211,12 @@ class ControlServer:
         match request:
             case {"method": str(method)} if isinstance(params := request.get("params", {}), dict):
                 try:
-                    return {"result": self._answer(method, params)}
+                    result = self._answer(method, params)
+                    return {"result": result} | (
+                        {"stream": params["stream"]}
+                        if isinstance(result, Generator) and "stream" in params
+                        else {}
+                    )
                 except ConnectionAbortedError:
                     raise  # The caller sees what it would have seen a moment later.
                 except Exception as error:

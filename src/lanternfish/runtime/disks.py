@@ -8,6 +8,8 @@ import contextlib
 import errno
 import hashlib
 import os
+import sqlite3
+from collections.abc import Callable
 from itertools import takewhile
 from pathlib import Path
 
@@ -35,6 +37,17 @@ class CallersDisk(LocalDisk):
         if self._umask is not None:
             surroundings.create_under_umask(path, self._umask, is_folder=True)
         super().make_folder(path)
+
+    def lock(self, path: Path) -> Callable[[], None]:
+        if self._umask is not None:
+            surroundings.create_under_umask(path, self._umask, is_folder=False)
+        return super().lock(path)
+
+    def open_database(self, path: Path) -> sqlite3.Connection:
+        """SQLite by itself would let no group write to a new file, whatever the umask."""
+        if (umask := surroundings.umask() if self._umask is None else self._umask) is not None:
+            surroundings.create_under_umask(path, umask, is_folder=False)
+        return super().open_database(path)
 
     def make_folder_and_parents(self, path: Path) -> None:
         for folder in reversed([*takewhile(lambda one: not one.is_dir(), (path, *path.parents))]):

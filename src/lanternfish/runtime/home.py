@@ -263,6 +263,13 @@ class Home:
             return isinstance(error, BlockingIOError)
         return False
 
+    def note_offering(self) -> Callable[[], None]:
+        """Shows that this process shares or publishes, even while it is suspended, and so on no node."""
+        return system.mark_path((self.path / "run").resolve(), b"offering")
+
+    def has_offering_command(self) -> bool:
+        return system.is_path_marked((self.path / "run").resolve(), b"offering")
+
     def lock_for_node(self) -> Callable[[], None] | None:
         """Takes the right to run the home's one node, and returns its release. None if another has it."""
         with contextlib.suppress(BlockingIOError):

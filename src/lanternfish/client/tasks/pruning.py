@@ -90,6 +90,13 @@ async def shared_among(client: TaskContext, folder: Path, uris: Iterable[ShareUr
         except (OSError, Refused):
             return [*uris]
         transfers += ((choices, one) for one in choices.transfers.values())
+    # A command that is suspended has told this node nothing, so all that was ever given out may be its.
+    if await client.host.await_blocking_job(CATALOGUE_JOB_QUEUE, library.home.has_offering_command):
+        try:
+            stored = await client.host.await_blocking_job(CATALOGUE_JOB_QUEUE, library.database.read_snapshot)
+        except (OSError, Refused):
+            return [*uris]
+        roots.update(Path(one.root) for one in stored.paths.values() if one.links and one.root)
     transfers += ((task.client.choices, task.transfer) for task in client.transfers_in_home())
     for choices, transfer in transfers:
         roots.update(map(Path, transfer.roots.values()))
