@@ -10,12 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.cli.ways import Scene, Trial, require_alike
+from tests.cli.ways import Scene, Trial, disk_other_than, require_alike
 from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
 
-ANOTHER_DISK = Path("/dev/shm")
 FILES = {"reels/film": os.urandom(600_000), "letters": b"letters"}
 
 
@@ -136,13 +135,13 @@ def play_across_takeover(trial, scene, stage, successor):
 
 
 @pytest.mark.parametrize("name", SCENES)
-def test_it_does_what_it_would_do_alone(trials, name):
+def test_it_does_what_it_would_do_alone(tmp_path, trials, name):
     scene, found = SCENES[name], {}
     for way in "alone", "guest", "daemon":
         with trials(scene) as trial:
             found[way] = play(trial, scene, way)
-    if ANOTHER_DISK.is_dir() and scene.stages:
-        with tempfile.TemporaryDirectory(dir=ANOTHER_DISK) as far, trials(scene, Path(far, "files")) as trial:
+    if scene.stages and (disk := disk_other_than(tmp_path)):
+        with tempfile.TemporaryDirectory(dir=disk) as far, trials(scene, Path(far, "files")) as trial:
             found["guest on another disk"] = play(trial, scene, "guest")
     assert found["alone"]["status"] == 0 and found["alone"]["events"]
     require_alike(found, found["alone"])

@@ -14,7 +14,7 @@ import pytest
 from lanternfish.daemon import standpoint
 from tests.cli.conftest import TIMEOUT, wait_for
 from tests.cli.test_one_node import node_of, running, seeded, share
-from tests.cli.ways import Scene, Trial
+from tests.cli.ways import Scene, Trial, disk_other_than
 from tests.store.rig import put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux")]
@@ -302,8 +302,10 @@ def test_a_command_that_is_killed_while_its_disk_hangs_leaves_the_node(archivist
 
 
 def test_a_keeper_ends_with_the_last_command(archivist):
+    if not (disk := disk_other_than(archivist.folder)):
+        pytest.skip("it needs a second disk")
     first = share(archivist, "first")
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as far:
+    with tempfile.TemporaryDirectory(dir=disk) as far:
         second = archivist.start("share", put(Path(far, "second"), {"file": os.urandom(99)}))
         second.wait_for("sharing")
         keeper = node_of(archivist, first, second)

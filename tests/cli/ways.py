@@ -5,6 +5,7 @@ A stage is reached by a gate, and never by timing. Whichever process first does 
 
 import contextlib
 import json
+import os
 import re
 import signal
 import subprocess
@@ -207,6 +208,12 @@ class Trial(Person):
 def _without_repeated_checks(entries):
     """A repair that is taken over begins with another check, which is truly made and logged."""
     return [one for entry, run in groupby(entries) for one in ([entry] if '"unfinished"' in entry else run)]
+
+
+def disk_other_than(path):
+    """Returns a folder for temporary files on another disk, or None if this computer has none."""
+    folders = (one for one in ("/dev/shm", "/var/tmp", "/tmp") if os.path.isdir(one))
+    return next((one for one in folders if os.stat(one).st_dev != os.stat(path).st_dev), None)
 
 
 def require_alike(outcomes, model):

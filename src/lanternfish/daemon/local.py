@@ -107,9 +107,7 @@ class HomeNode:
         self._is_awake = threading.Event()
         self._is_awake.set()
         self._end_suspending = suspend_only_inside(self._standing_aside)
-        self._claim: contextlib.ExitStack | None = (
-            None  # Set while it is asking for the node.
-        )
+        self._claim: contextlib.ExitStack | None = None  # Set while it is asking for the node.
         self._unmark: Callable[[], None] | None = None
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
