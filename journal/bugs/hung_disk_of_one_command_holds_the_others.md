@@ -12,6 +12,10 @@ a disk, or while it is suspended.
 that shares no descriptors, and so ends with a kill. A command or a program lets go of the node before Ctrl-Z stops it. [The
 journal](../boundaries.md) has the alternatives, and what is left.
 
+**Open.** While a command hashes a share or repairs, the node does not move, since that work would begin again. Another command's disk that
+hangs in that time still keeps the first from ending. `test_a_command_that_is_hashing_does_no_work_on_another_ones_disk` is the expected
+failure. Moving at once was tried for repairs, and cost them their whole check. Hashing would have to be resumable, for which time ran out.
+
 **Test.** In `tests/cli/test_standpoints.py`, from `test_a_suspended_command_holds_up_no_other` to
 `test_a_keeper_ends_with_the_last_command`.
 

@@ -14,8 +14,11 @@ tell whether files had been edited since the request.
 success that an earlier node has reported is never repeated, unless a repair has come between. An acceptance remembers a digest of its
 path's listing, and goes on if that is unchanged.
 
-A check that is taken over still begins again, and so a repair logs a second `checked`. A share whose folder has gained a file since its
-request is still refused if it has to be hashed again, as after a daemon's restart.
+A check that is taken over still begins again, and so a repair logs a second `checked`.
+
+**Open.** A share whose folder has gained a file since its request is refused if it has to be hashed again, as after a daemon's restart.
+That gives out nothing, and the command says so. `test_a_share_is_taken_over_although_a_file_has_come_while_it_was_hashed` is the expected
+failure. Hashing only the approved files was not tried, for lack of time.
 
 **Test.** `test_a_takeover_changes_nothing` in `tests/cli/test_every_way.py`,
 `test_a_service_that_waits_for_a_repair_still_waits_after_a_takeover` in `tests/cli/test_standpoints.py`, and

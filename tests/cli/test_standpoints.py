@@ -15,6 +15,7 @@ from lanternfish.daemon import standpoint
 from tests.cli.conftest import TIMEOUT, wait_for
 from tests.cli.test_one_node import node_of, running, seeded, share
 from tests.cli.ways import Scene, Trial, disk_other_than
+from tests.open_bugs import open_bug
 from tests.store.rig import put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux")]
@@ -265,11 +266,15 @@ def freezer(tmp_path):
         subprocess.run(["umount", "-l", disk], check=True)
 
 
+def node_pid(person):
+    return next((one.get("node_pid") for one in running(person)), None)
+
+
 def hung_download(person, link, freezer):
     get = person.start("get", link, "--to", freezer[0], "--download-limit", "300kB/s")
     get.wait_for("progress", lambda event: event["verified_bytes"])
     freezer[1]()
-    tasks = Path(f"/proc/{running(person)[0]['node_pid']}/task")
+    tasks = Path(f"/proc/{wait_for(lambda: node_pid(person))}/task")
     wait_for(lambda: any(state_of(one) == "D" for one in tasks.iterdir()))
     get.wait_for("waiting", lambda event: event["stage"] == "disk")
     return get
@@ -297,7 +302,7 @@ def test_a_command_that_is_killed_while_its_disk_hangs_leaves_the_node(archivist
     get = hung_download(reader, film.link, freezer)
     (ping := reader.start("ping", film.link)).wait_for("pong")
     get.process.kill()
-    wait_for(lambda: running(reader)[0].get("node_pid") == ping.process.pid)
+    wait_for(lambda: node_pid(reader) == ping.process.pid)
     reader.ask("get", share(archivist, "maps", "--public").link)
 
 
@@ -308,9 +313,11 @@ def test_a_keeper_ends_with_the_last_command(archivist):
     with tempfile.TemporaryDirectory(dir=disk) as far:
         second = archivist.start("share", put(Path(far, "second"), {"file": os.urandom(99)}))
         second.wait_for("sharing")
+        wait_for(lambda: node_of(archivist, first, second) not in (first.process.pid, second.process.pid))
         keeper = node_of(archivist, first, second)
-        assert keeper not in (first.process.pid, second.process.pid)
-        assert first.terminate() == 0 and seeded(archivist) == {"second"} and second.terminate() == 0
+        assert first.terminate() == 0
+        wait_for(lambda: seeded(archivist) == {"second"})
+        assert second.terminate() == 0
     wait_for(lambda: state_of(Path(f"/proc/{keeper}")) in (None, "Z"))
 
 
@@ -324,8 +331,8 @@ def test_a_service_that_waits_for_a_repair_still_waits_after_a_takeover(archivis
     assert archivist.run("verify", tapes, "--no-repair").returncode == 1
     first, service = share(archivist, "first", "--public"), archivist.start(*argv, tapes, "--public")
     service.wait_for("waiting", lambda event: event["stage"] == "damaged")
-    first.terminate()
     waits = len(service.said("waiting"))
+    first.terminate()
     node_of(archivist, service)
     wait_for(
         lambda: (
@@ -351,3 +358,25 @@ def test_a_daemon_goes_on_while_nobody_reads_its_output(archivist):
             assert daemon.wait(TIMEOUT) == 0
         finally:
             daemon.kill()
+
+
+@open_bug("hung_disk_of_one_command_holds_the_others")
+def test_a_command_that_is_hashing_does_no_work_on_another_ones_disk(tmp_path, network_file):
+    if not (disk := disk_other_than(tmp_path)):
+        pytest.skip("it needs a second disk")
+    with Trial(tmp_path / "trial", network_file, {}) as trial, tempfile.TemporaryDirectory(dir=disk) as far:
+        put(trial.files / "tapes", {"film": b"film"})
+        trial.begin(Scene(("share", "{files}/tapes", "--public")), "reading")
+        guest = trial.start("share", put(Path(far, "maps"), {"sheet": os.urandom(99)}), "--public")
+        guest.wait_for("sharing")
+        assert node_of(trial, trial.caller, guest) != trial.caller.process.pid
+
+
+@open_bug("takeover_makes_a_damaged_share_report_success")
+def test_a_share_is_taken_over_although_a_file_has_come_while_it_was_hashed(tmp_path, network_file):
+    with Trial(tmp_path / "trial", network_file, {}) as trial:
+        first, tapes = share(trial, "first", "--public"), put(trial.files / "tapes", {"film": b"film"})
+        trial.begin(Scene(("share", "{files}/tapes", "--public")), "reading")
+        put(tapes, {"later": b"later"})
+        first.kill()
+        trial.caller.wait_for("sharing")

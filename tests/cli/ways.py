@@ -23,6 +23,7 @@ CALLERS_UMASK, OTHERS_UMASK = 0o027, 0o070  # Each allows something that the oth
 
 GATED = """
 import os, runpy, signal, sys, threading, time
+from lanternfish.host import watchdog
 from lanternfish.library import links
 from lanternfish.runtime import workers
 from lanternfish.store import LocalDisk
@@ -50,6 +51,7 @@ gate("reading", LocalDisk, "read", lambda _, path, *rest: path.name == "film")
 gate("writing", LocalDisk, "write", lambda _, path, *rest: path.name == "film")
 gate("committed", links, "_follow_up_request", lambda *_: True)
 workers._perform = perform
+watchdog.WATCHDOG_INTERVAL_S = 3600  # On a slow machine, it would take a gate for a hung disk.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 os.umask(int(sys.argv.pop(1)))
 if sys.argv[1] != "call":

@@ -177,6 +177,7 @@ def links_of(tmp_path, folder):
 def interrupt_opening(node, request, moment, monkeypatch):
     def interrupted(*_):
         assert moment.wait(60)
+        patched.undo()
         raise KeyboardInterrupt
 
     with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):

@@ -48,7 +48,7 @@ log = logging.getLogger(__name__)
 
 RETRY_S = 0.02  # Between attempts to take the lock or to reach its holder.
 ENDING_PATIENCE_S = 2.0  # A caller that is ending waits this long for another process's node to answer.
-STANDING_ASIDE_PATIENCE_S = 2.0  # A command that is being suspended waits this long for its node to let go.
+STANDING_ASIDE_PATIENCE_S = 10.0  # A process that is being suspended waits this long for its node to let go.
 # Root, as a guest, leaves the next node to the home's owner, who could not reach it.
 OUTSIDER_DELAY_S = 1.0
 FORBIDDEN_PATIENCE_S = 1.0  # A socket that a killed process has left is replaced sooner than this.
@@ -140,9 +140,12 @@ class HomeNode:
     def _standing_aside(self) -> Iterator[None]:
         """Meanwhile this process holds up no other, and so may be suspended."""
         self._is_awake.clear()
-        if runner := self.runner:
-            runner.driver.call_soon_threadsafe(partial(runner.stand_aside, self._let_go_until_awake))
-        has_let_go = self._may_run_node.acquire(timeout=STANDING_ASIDE_PATIENCE_S)
+        asked, has_let_go, gives_up_at = None, False, monotonic() + STANDING_ASIDE_PATIENCE_S
+        while not has_let_go and monotonic() < gives_up_at:
+            if (runner := self.runner) and runner is not asked:  # It may only now be starting.
+                runner.driver.call_soon_threadsafe(partial(runner.stand_aside, self._let_go_until_awake))
+                asked = runner
+            has_let_go = self._may_run_node.acquire(timeout=RETRY_S)
         try:
             yield
         finally:
@@ -162,8 +165,12 @@ class HomeNode:
         name = str(next(self._ids))
         try:
             self._ask({"op": "open", "stream": name, "request": _encoded(request)}, on_wait)
-        except BaseException:
+        except Exception:
             self.finish(name)
+            raise
+        except BaseException:  # Whoever has interrupted it must be able to rely on its having stopped.
+            with contextlib.suppress(Refused):
+                self._await(self._post({"op": "finish", "stream": name}), no_op_callback, patience=0)
             raise
         return name
 

@@ -193,7 +193,7 @@ class NodeRunner:
         def begin(now: float) -> None:
             try:
                 if not (self._is_stopping or self.has_let_go):
-                    begun.append(Session(self, library, terms, send, is_guest=is_guest))
+                    begun.append(Session(self, library, terms, send, is_guest))
             except Exception as error:
                 send(refusal_of(error))
 

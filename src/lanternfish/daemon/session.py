@@ -105,7 +105,6 @@ class Session:
         library: Library,
         terms: Terms,
         send: Callable[[Message], object],
-        *,
         is_guest: bool,
     ) -> None:
         self.terms, self.is_guest = terms, is_guest
