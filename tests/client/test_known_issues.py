@@ -115,3 +115,12 @@ def test_an_update_gives_up_on_a_seeder_that_only_trickles(owner, reader, link):
         kinds[owner.machine.host] = Hostile.having(gap_s=PATIENCE_S / 4, chatters=True)
         with pytest.raises(Refused, match="has not arrived"):
             reader.stream("update_catalogues", timeout=12 * PATIENCE_S, links=[link], patience=PATIENCE_S)
+
+
+@open_bug("script_shares_a_truncated_file")
+def test_a_script_gives_no_link_to_a_truncated_file(owner, voices):
+    before = owner.do("share", path=voices)
+    put(Path(voices), {"tape": b""})
+    with contextlib.suppress(Refused):
+        owner.do("share", path=voices)
+    assert owner.call("summary", id=before["id"])["link"] == before["link"]
