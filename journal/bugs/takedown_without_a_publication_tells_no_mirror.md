@@ -9,7 +9,8 @@ mirror had its takedown.
 **Cause.** Only a publication could sign and announce, and a takedown counted as done once it had been announced.
 
 **Fix.** A courier signs and announces it if nothing is publishing, and a takedown is done only when a mirror has reported the
-edition. A command that is stopped sooner fails. [The design](../finishing-takedowns.md) has the options.
+edition. A command that is stopped sooner fails, and `stop` and Python's `close` say what is left. [The
+design](../finishing-takedowns.md) has the options.
 
 **Test.** The first four tests in `tests/client/test_finishing_takedowns.py`, and those of refused and stopped commands and of a
 removed publication in `tests/cli/test_takedowns.py`.

@@ -92,6 +92,18 @@ def test_a_publication_that_is_stopped_before_a_mirror_has_its_takedown_fails(ar
     assert publisher.process.wait(60) == 1
 
 
+def test_stop_and_python_say_that_a_takedown_is_unfinished(archivist, network_file, folders):
+    with Lanternfish(archivist.home, network_file) as node:
+        node.publish(*folders, title="Harbour", public=True)
+        node.name_mirror("abcd-" * 5 + "abcd")
+        with pytest.warns(match="No longer listed"):
+            node.publish(without=[folders[0]], public=True)
+        with pytest.warns(match="No mirror has your last takedown"):
+            node.close()
+    archivist.daemon()
+    assert "No mirror has your last takedown" in archivist.run("stop").stderr
+
+
 def test_the_page_announces_a_takedown_after_the_publication_was_removed(page, archivist, reader, folders):
     visit(page, archivist)
     catalogue = archivist.ask(*PUBLISH, *folders)["link"]

@@ -181,3 +181,16 @@ def test_a_sheet_whose_heading_has_been_sorted_among_its_rows_imports_nothing(ow
     with pytest.raises(Refused, match="Line 1: the row is above the heading"):
         owner.agree("publish", **terms, csv="audio,Tapes\nfolder,title\nmaps,Maps\n")
     owner.agree("publish", **terms, csv="maps,\nfolder,title\nmaps,Maps\n")
+
+
+def test_a_publisher_gives_out_no_description_of_a_file_that_it_has_deleted(owner, reader):
+    catalogue, deleted = publish(owner, csv=SHEET, public=True), owner.folder / "photos" / "IMG_0042.tif"
+    room = ReadingRoom(owner.api, owner.client)
+    deleted.unlink()
+    owner.sim.run(20)
+    assert not found(lambda words: owner.run(room.answer("search", {"words": words})), "strike")
+    assert "have not arrived" in str(update(reader, catalogue)) and not found(searching(reader), "strike")
+    deleted.write_bytes(b"pier")
+    owner.sim.run(20)
+    update(reader, catalogue)
+    assert found(searching(reader), "strike")

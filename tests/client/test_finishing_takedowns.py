@@ -196,3 +196,15 @@ def test_an_allowed_edition_whose_record_an_earlier_release_dropped_is_taken_dow
     owner.start()
     settle(owner)
     assert takedown(owner)["older_editions"] == [old.link]
+
+
+def test_a_mirror_does_not_call_a_corrected_collection_unserved(owner, reader, voices, maps):
+    def notice():
+        owner.sim.run(30)
+        return reader.call("list", kind="mirror")["transfers"][0]["notice"]
+
+    mirrored(owner, reader, voices, maps)
+    owner.call("exclude", path=voices, exclude=["*.csv"])
+    assert "them: voices." in notice()
+    owner.do("publish", keep=True)
+    assert "them: the former edition of voices." in notice()

@@ -158,6 +158,7 @@ class Lanternfish:
             join_by_invitation(Library(folder), open_invitation(invitation), named)
         joined = named or require_network(load_network_file(folder))
         self._database = Database(folder)
+        self._may_leave_takedown = False
         self._patience = None if patience is None else min(max(patience, 0), MAX_PARSED_DURATION_S)
         self._timeout_s = MAX_PARSED_DURATION_S if self._patience is None else self._patience
         self._sought: set[str] = set()  # The absent catalogues for which a search has waited already.
@@ -182,6 +183,13 @@ class Lanternfish:
     def close(self) -> None:
         """Ends this program's calls and seeding. An unfinished download resumes when it is next requested."""
         self._node.close()
+        if self._may_leave_takedown:
+            from lanternfish.library.takedown import LEFT_UNFINISHED
+
+            self._may_leave_takedown = False
+            with contextlib.suppress(OSError, Refused):
+                if self._database.read_snapshot().has_unfinished_takedown:
+                    warnings.warn(LEFT_UNFINISHED, stacklevel=2)
 
     def share(self, path: StrPath, **terms: Unpack[SharingTerms]) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
@@ -523,6 +531,7 @@ class Lanternfish:
         """Runs a transfer, blocks until it has done what was asked, and returns the event that says so."""
         notices: list[str] = []
         told: Event | None = None
+        self._may_leave_takedown |= isinstance(request, ShareRequest | PublishCatalogueRequest)
         mirrored = request.link if isinstance(request, MirrorCatalogueRequest) else None
         try:
             self._require_confirmed_home()

@@ -8,7 +8,7 @@ import contextlib
 import gzip
 import io
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import MAX_FILE_NAME_CHARACTERS, Catalogue
 from lanternfish.archive.companions import Part, PartsSource
 from lanternfish.archive.dublin_core import DublinCore
+from lanternfish.manifest import Manifest
 
 COMPANION_NAME, PART_SUFFIX = "descriptions", ".jsonl.gz"
 # The limits for one catalogue. A publisher refuses to exceed them, and a reader ignores what lies beyond.
@@ -76,6 +77,16 @@ def open_descriptions(catalogue: Catalogue, load: LoadPart) -> PartsSource | Non
     parts = {digest + PART_SUFFIX: load(digest) for digest in catalogue.description_parts()}
     held = {name: Part.in_memory(content) for name, content in parts.items() if content}
     return PartsSource(COMPANION_NAME, held) if held and len(held) == len(parts) else None
+
+
+def pieces_describing(companion: Manifest, files: Mapping[str, Collection[str]], load: LoadPart) -> int:
+    """Returns the bitset of the pieces whose parts describe any of these files, which are given by part."""
+    pieces = set[int]()
+    for digest, names in files.items():
+        index = companion.find_file(digest + PART_SUFFIX)
+        if index is not None and any(one.file in names for one in PartReader().read(load(digest) or b"")):
+            pieces.update(companion.pieces_of_file(index))
+    return sum(1 << piece for piece in pieces)
 
 
 def with_descriptions_link(catalogue: Catalogue, load: LoadPart) -> Catalogue:

@@ -162,12 +162,22 @@ def stop(common: CommonOptions) -> None:
             call_api_method(daemon_socket_path(home), "stop")
     if running:
         _wait_while(lambda: home.is_role_locked("daemon"))
+        _mention_unfinished_takedown(common)
     if common.json:
         print_json({"stopped": running} | ({"mirrors": mirrors} if mirrors else {}))
         return
     print_result("Stopped." if running else "It was not running.")
     if mirrors:
         print_result(mirrors["message"])
+
+
+def _mention_unfinished_takedown(common: CommonOptions) -> None:
+    from lanternfish.library.database import Database
+    from lanternfish.library.takedown import LEFT_UNFINISHED
+
+    with contextlib.suppress(OSError, Refused):
+        if Database(common.home, is_onlooker=True).read_snapshot().has_unfinished_takedown:
+            print_notice(LEFT_UNFINISHED)
 
 
 COMMANDS = (open_, stop)

@@ -46,8 +46,14 @@ class TakedownReport:
 
     def wait_and_tell(self) -> None:
         """For a command that is about to share, and so signs no edition, and may never end."""
-        if keys.has_catalogue_key(self._common.home):
+        choices = self._library.database.choices
+        is_shared = keys.has_catalogue_key(self._common.home) and takedown.may_have_another_signer(choices)
+        if self._is_open or is_shared or choices.outdating_version:
             self._follow(may_print_event=True, is_last=False)
+        if was_signalled():
+            raise error_for_early_stop(
+                "Stopped before anything was shared. What you have excluded stays excluded."
+            )
 
     def conclude(self) -> None:
         """Reports as the command ends, and fails it if it leaves a takedown that nothing will finish.

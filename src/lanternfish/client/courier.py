@@ -83,11 +83,11 @@ class TakedownCourier:
 
     async def look_for_newer_edition(self) -> None:
         """Asks the ring, for a while, if the key may be in use elsewhere and nothing here is watching."""
-        from lanternfish.library import keys
+        from lanternfish.library import keys, takedown
 
-        client, settings = self._client, self._client.choices.current_settings
-        is_sole = (client.choices.published_edition or settings.made_key) and not settings.key_backup
-        if is_sole or self.is_busy or self._at_work or client.publications_in_home():
+        client = self._client
+        is_watched = self.is_busy or self._at_work or client.publications_in_home()
+        if is_watched or not takedown.may_have_another_signer(client.choices):
             return
         host, home = self._host, client.library.home
         if uri := await host.await_blocking_job("library", partial(keys.catalogue_uri_if_any, home)):

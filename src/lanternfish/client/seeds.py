@@ -279,6 +279,13 @@ class SeedManager:
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
 
+    def names_of_lost_files(self, link: str) -> set[str]:
+        """Returns the files that every path of a link has lost, unless it has lost them all."""
+        seeds = [self._seeds[root, link] for root in self._roots.get(link, ())]
+        lost = frozenset.intersection(*(one.lost_files or frozenset() for one in seeds)) if seeds else ()
+        files = shared.manifest.files if lost and (shared := self.served_files(link)) else ()
+        return {"/".join(files[index].path) for index in lost} if len(lost) < len(files) else set()
+
     def has_lost_file(self, link: str, index: int) -> bool:
         """Whether every path from which a link is to be served lacks this file, or has yet to be checked."""
         lost = [self._seeds[root, link].lost_files for root in self._roots.get(link, ())]

@@ -102,6 +102,8 @@ class ReadingRoom:
                             "cover": None,
                             "names": [name for name in one["names"] if "about" not in name],
                         }
+                    if one["described"] and (lost := self._client.seeds.names_of_lost_files(one["link"])):
+                        one["names"] = [name for name in one["names"] if name["path"] not in lost]
                 return found
             case "look":
                 await self.require_offered(link := _decode(InspectLink, params).link)
@@ -126,6 +128,9 @@ class ReadingRoom:
                     )
                     await self._host.await_blocking_job("visitors", describe)
                     await self._offered_catalogue(catalogue)
+                    lost = self._client.seeds.names_of_lost_files(query.id)
+                    for file in (one for one in files["files"] if one["path"] in lost):
+                        file.pop("about", None)
                 await self.require_offered(query.id, manifest)
                 return files
             case "picture":

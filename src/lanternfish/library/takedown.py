@@ -34,6 +34,10 @@ NOT_PUBLISHING = (
     "nothing in this home is publishing the catalogue. Publish it again, and keep that running until they"
     " have the new edition"
 )
+LEFT_UNFINISHED = (
+    "No mirror has your last takedown yet. Unless a daemon or a publication stays online until one has,"
+    " mirrors may go on serving what you took down."
+)
 NOT_THE_NEWEST = (
     "the catalogue has a newer edition, which this home did not sign. Repeat your exclusions on the computer"
     " that did, or publish here and confirm"
@@ -163,6 +167,12 @@ def describe(
     }
     leaving = describe_leaving(edition, links) if edition and links else leaving
     return found | {"message": f"{leaving} {describe_progress(found)}"}
+
+
+def may_have_another_signer(choices: LibrarySnapshot) -> bool:
+    """Whether a home that has a catalogue's key did not make it, or has copied it."""
+    settings = choices.current_settings
+    return bool(settings.key_backup) or not (choices.published_edition or settings.made_key)
 
 
 def describe_progress(found: Mapping[str, Any]) -> str:

@@ -247,9 +247,10 @@ class Home:
         try:
             unlock = system.wait_for_file_lock(self.ensure_folder("run") / f"{role}.lock", patience)
         except BlockingIOError:
-            raise Refused(
-                f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
-            ) from None
+            advice = "Stop it, or name another home with --home."
+            if role == "catalogue":
+                advice = "Stop it. If a daemon publishes it, use `lanternfish catalogue publish`."
+            raise Refused(f"A {role} is already running in {self.path}. {advice}") from None
         try:
             yield
         finally:

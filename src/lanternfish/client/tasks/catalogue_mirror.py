@@ -178,6 +178,7 @@ class CatalogueMirror:
         self.reporter: Reporter = Reporter(user, self._subscriber, self)
         self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
         self._closed: set[ShareUri] = set()  # Those that have been dark for so long that they have no tasks.
+        self._withdrawals: tuple[int, list[str]] = 0, []
         self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
         self.arriving: dict[ShareUri, Download] = {}  # The unsaved downloads that have a slot.
 
@@ -386,15 +387,12 @@ class CatalogueMirror:
             self.companions.want_previews_of(self._items)
         self._permit.served_version = version
         self._news.notify()
-        stopped = mirror_events.describe_withdrawals(
-            version, [name for name, link in served if link not in self.links]
-        )
-        self.withdrawal_notice = stopped or self.withdrawal_notice
-        self._report(
-            mirror_events.for_edition(
-                self._link, version, self.title, len(catalogue.collections), stopped, self.reporter.name
-            )
-        )
+        gone = [name for name, link in served if link not in self.links]
+        names = [one.name for one in catalogue.collections]
+        self._withdrawals = (version, gone) if gone else self._withdrawals
+        self.withdrawal_notice = mirror_events.describe_withdrawals(*self._withdrawals, names)
+        told = self.title, len(names), self.withdrawal_notice if gone else None, self.reporter.name
+        self._report(mirror_events.for_edition(self._link, version, *told))
         await self._news.wait_until(lambda: is_replaced() or self.is_complete)
         while not is_replaced():
             if stands_in():

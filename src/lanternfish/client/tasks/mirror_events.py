@@ -1,6 +1,6 @@
 """Words what a mirror reports about an edition as a whole."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from lanternfish.archive.pointer import format_version_date, unix_time_of_version
 from lanternfish.client.events import MirrorFollowsNewEdition, MirrorUpToDate
@@ -9,12 +9,15 @@ from lanternfish.manifest import shown
 from lanternfish.store.selection import join_truncated
 
 
-def describe_withdrawals(version: int, names: Sequence[str]) -> str | None:
+def describe_withdrawals(version: int, names: Sequence[str], listed: Iterable[str]) -> str | None:
+    """`listed` has the names of the present edition's collections, among which may be their corrections."""
     if not names:
         return None
+    corrected = {*names}.intersection(listed)
+    told = [f"the former edition of {shown(one)}" if one in corrected else shown(one) for one in names]
     return (
         f"No longer served, since the edition of {format_version_date(version)} has withdrawn or"
-        f" replaced them: {join_truncated([*map(shown, names)], MAX_NAMES_SHOWN)}."
+        f" replaced them: {join_truncated(told, MAX_NAMES_SHOWN)}."
     )
 
 

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Self
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.file_descriptions import open_descriptions
+from lanternfish.archive.file_descriptions import open_descriptions, pieces_describing
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.client.events import Event
 from lanternfish.client.seeds import SeedingContext
@@ -23,7 +23,7 @@ from lanternfish.rendezvous.service import Listing
 from lanternfish.swarm.upload import Seeding
 
 FINDABLE_POLL_INTERVAL_S = 0.25
-MIRROR_POLL_INTERVAL_S = 1.0
+MIRROR_POLL_INTERVAL_S, LOST_FILES_POLL_INTERVAL_S = 1.0, 2.0
 
 
 async def remember_pointer(client: SeedingContext, pointer: SignedEditionPointer) -> None:
@@ -59,6 +59,7 @@ class OwnEdition:
         self.pointer = SignedEditionPointer.decode(CatalogueUri.parse(record.link), record.pointer)
         self.announcer: CataloguePointerAnnouncer | None = None
         self.desk: Desk | None = None  # It deals with the mirrors while the edition is announced.
+        self.descriptions: Seeding | None = None
         self._client, self._host, self._public = client, client.host, public
 
     @classmethod
@@ -69,12 +70,29 @@ class OwnEdition:
         host, user, job = client.host, client.user_node, partial(client.host.await_blocking_job, "library")
         document, catalogue = await job(partial(editions.open_published_edition, client.library, record))
         describing = partial(open_descriptions, catalogue, client.library.database.load_document)
+        companion = None
         if catalogue.descriptions and (source := await job(describing)):
             companion = user.start_seeding(source, host.now, public=public, listing=Listing(is_edition=True))
             held.enter_context(close_on_exit(host, companion)).is_reported = False
         is_large = bool(CatalogueUri.parse(record.link).seeders_topic(len(record.listed())))
         seeding = user.start_seeding(document, host.now, public=public, listing=Listing(is_edition=is_large))
-        return cls(client, record, catalogue, held.enter_context(close_on_exit(host, seeding)), public=public)
+        own = cls(client, record, catalogue, held.enter_context(close_on_exit(host, seeding)), public=public)
+        own.descriptions = companion
+        return own
+
+    async def _withhold_descriptions_of_lost_files(self, companion: Seeding) -> None:
+        """A description is given out only while its file is. A disk that is away has lost no file."""
+        seeds, load, withheld = self._client.seeds, self._client.library.database.load_document, 0
+        parts = {one.link: one.described.part for one in self.catalogue.collections if one.described}
+        known: dict[str, set[str]] = {}
+        while True:
+            lost = {part: names for link, part in parts.items() if (names := seeds.names_of_lost_files(link))}
+            if lost != known:
+                known, find = lost, partial(pieces_describing, companion.manifest, lost, load)
+                before, withheld = withheld, await self._host.await_blocking_job("library", find)
+                companion.remove_held_pieces(withheld)
+                companion.add_held_pieces(before & ~withheld, self._host.now)
+            await self._host.sleep(LOST_FILES_POLL_INTERVAL_S)
 
     async def announce(
         self, notify: Callable[[], object], tell: Callable[[Event], object], task: Task | None
@@ -86,6 +104,8 @@ class OwnEdition:
         try:
             with close_on_exit(host, announcer), TaskGroup(host) as group:
                 self.announcer = announcer
+                if self.descriptions:
+                    group.spawn("withholding", self._withhold_descriptions_of_lost_files(self.descriptions))
                 self.desk = desk = Desk(self._client, self.record, self.pointer, self.catalogue)
                 group.spawn(desk, desk.run(tell, public=self._public))
                 while not self.seeding.findable:
