@@ -41,7 +41,7 @@ set, so a mirror that has missed a few is spared too. An edition under a new key
 | rule | cost |
 |---|---|
 | A takedown is announced until it is held | A refused command, or a daemon without a publication, stays on the network until a mirror reports. |
-| Only a quorum is an answer | Four dead ring relays of eight stop starts, publications and takedowns until they are delisted. Before, that took five. |
+| Only a quorum is an answer | Four dead ring relays of eight keep whoever starts from serving or signing until they are delisted. Before, that took five. |
 | A seeding reader obeys as a mirror does | It serves nobody for some seconds after each start. If an edition that changed its collection never arrives, it serves nobody until its owner runs `catalogue serve`. |
 | A gateway watches its own catalogue | Some seconds after each start. |
 | A pointer names what has changed | None. It ends most of the darkness that a vanished publisher caused. |

@@ -16,8 +16,10 @@ design](../finishing-takedowns.md) has the options.
 removed publication in `tests/cli/test_takedowns.py`.
 
 **Cost.** Without a daemon, a refused command that has taken something down runs for about 20 s more, or until a mirror reports if
-the catalogue has any. A daemon whose publication was removed announces the edition again for as long, and for two weeks at most.
-The home's format gains a stage and a flag. A mirror that was offline still misses the takedown if all who hold it have gone when
-it returns.
+the catalogue has any, which a script awaits for 165 s at most. A daemon whose publication was removed announces the edition again
+for as long, and for two weeks at most. The home's format gains a stage and a flag. A mirror that was offline still misses the
+takedown if all who hold it have gone when it returns.
 
-**Failed attempts.** None.
+**Failed attempts.** At first a refused command waited without a limit, and showed its refusal only afterwards
+(`refused_command_hides_its_refusal_until_a_mirror_returns`). A mirror whose full home could not store the edition also counted as
+holding it (`full_mirror_is_said_to_hold_a_takedown_that_it_cannot_pass_on`), and now reports no version. A tester found both.

@@ -18,4 +18,6 @@ design](../finishing-takedowns.md#what-a-pointer-says) has the options.
 and one in twenty after ten. Previews, descriptions and the anthology stay dark, and so does a whole gateway, whose searches quote
 every entry.
 
-**Failed attempts.** None.
+**Failed attempts.** At first a reader applied the filter to a link that had been replaced, of which it says nothing
+(`pointer_spares_a_replaced_edition_that_was_taken_down`). A tester found that. Such a link is now dark while any newer edition is
+lacking.

@@ -68,14 +68,14 @@ def mirrored_publication(archivist, reader, folders):
     return publisher, mirror, words
 
 
-def test_a_refused_command_announces_its_takedown_until_the_mirror_has_it(archivist, reader, folders):
+def test_a_refused_command_announces_its_takedown_until_the_mirror_has_it(archivist, reader, folders, capfd):
     publisher, mirror, words = mirrored_publication(archivist, reader, folders)
     publisher.terminate()
     mirror.terminate()
     command = archivist.start(*PUBLISH, "--keep", "--exclude", folders[0] / "a", f"{folders[1]}-typo")
     database = Library(Home(archivist.home)).database
     wait_for(lambda: database.read_snapshot().published_edition.takedown == "announced")
-    assert command.process.poll() is None
+    assert command.process.poll() is None and "-typo" in capfd.readouterr().err
     reader.start(*words)
     assert command.wait_for("takedown")["held"] and command.process.wait(60)
     assert listed(reader, words[2]).keys() == {"maps"}

@@ -348,7 +348,8 @@ def test_nothing_is_served_or_signed_on_the_word_of_less_than_a_quorum(scene, ro
     with mock.patch.object(
         _RingReader, "_read", lambda one, page, now: read(one, b"" if one.relay_id in silent else page, now)
     ):
-        scene.owner.call("publish", keep=True) if role == "publisher" else scene.owner.kill()
+        scene.owner.call("publish", keep=True)
+        scene.owner.start() if role == "publisher" else scene.owner.kill()
         reader.start()
         scene.room = ReadingRoom(reader.api, reader.client)
         scene.sim.run(120)

@@ -12,12 +12,16 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.client.courier import LINGERING_S
 from lanternfish.client.tasks.catalogue_update import ABSENT_PUBLISHER_NOTICE
 from lanternfish.directory import Side
+from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.library import Library
+from lanternfish.library.requests import ShareRequest
+from lanternfish.library.reserve import DISK_RESERVE_FILE
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
 from tests.client.test_reconciling import served, settle, voices  # noqa: F401
 from tests.client.test_takedowns import listed, maps, seeding_follower, takedown  # noqa: F401
 from tests.open_bugs import open_bug
+from tests.store.rig import put
 
 # ruff: noqa: F811
 
@@ -208,3 +212,68 @@ def test_a_mirror_does_not_call_a_corrected_collection_unserved(owner, reader, v
     assert "them: voices." in notice()
     owner.do("publish", keep=True)
     assert "them: the former edition of voices." in notice()
+
+
+def test_a_reader_that_seeds_a_replaced_edition_obeys_a_later_takedown(owner, reader, voices, maps):
+    catalogue, download = seeding_follower(owner, reader, voices, maps)
+    put(Path(voices), {"more": b"more"})
+    owner.do("publish", keep=True)
+    listed(reader, catalogue)
+    reader.call("remove", id=download["id"])
+    reader.do("get", link=download["link"], to=str(reader.folder), seed=True, public=True)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    assert not settle(reader)
+
+
+def test_no_pointer_spares_a_replaced_edition(owner, reader, voices, maps):
+    catalogue, download = seeding_follower(owner, reader, voices, maps)
+    put(Path(voices), {"more": b"more"})
+    owner.do("publish", keep=True)
+    listed(reader, catalogue)
+    reader.full = True
+    owner.call("exclude", path=voices, whole=True)
+    owner.sim.run(30)
+    assert "may have taken it down" in reader.client.why_not_seeded(
+        reader.client.choices.transfers[download["id"]]
+    )
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_ending_one_edition_stops_only_the_seeders_of_that_one(owner, reader, voices, is_refused):
+    catalogue, first = seeding_follower(owner, reader, voices)
+    put(Path(voices), {"second": b"2"})
+    owner.do("publish", keep=True)
+    reader.do(
+        "get", link=listed(reader, catalogue)["voices"], to=str(reader.folder / "2"), seed=True, public=True
+    )
+    put(Path(voices), {"third": b"3"})
+    owner.do("publish", keep=True)
+    with contextlib.suppress(Refused):
+        owner.do("publish", keep=True, paths=[f"{voices}-typo"] * is_refused, end_editions=[first["link"]])
+    for _ in range(2):
+        assert "second" in settle(reader) and reader.call("summary", id=first["id"])["taken_down_by"]
+        owner.do("publish", keep=True)
+
+
+def test_consent_to_withdraw_a_collection_also_stops_a_share_of_its_link(owner, voices, maps):
+    owner.do("share", path=voices)
+    owner.do("publish", paths=[voices, maps], title="Harbour")
+    owner.do("publish", paths=[maps], drop_unnamed=True)
+    assert settle(owner) == {"quay"}
+
+
+def test_a_mirror_that_cannot_store_a_takedown_does_not_end_it(owner, reader, voices, maps):
+    mirrored(owner, reader, voices, maps)
+    reader.full = True
+    owner.call("exclude", path=voices, whole=True)
+    owner.sim.run(200)
+    assert served(reader) == {"quay"} and not takedown(owner)["held"]
+
+
+def test_a_restriction_is_recorded_in_the_reserved_room_of_a_full_home(owner, voices, monkeypatch):
+    owner.do("share", path=voices)
+    monkeypatch.setattr(
+        SimulatedDaemon, "full", property(lambda one: (one.home / DISK_RESERVE_FILE).exists()), False
+    )
+    withdraw_before_reading(Library(Home(owner.home)).database, [ShareRequest(voices, exclude=("*.csv",))])
+    assert not settle(owner)

@@ -9,7 +9,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
 from lanternfish.library import editions, links
-from lanternfish.library.library import DISK_RESERVE_FILE
+from lanternfish.library.reserve import DISK_RESERVE_FILE
 from tests.archive.plans import restore_files
 from tests.client.test_reconciling import INVALID_BAG, voices  # noqa: F401
 from tests.client.test_restored_homes import served

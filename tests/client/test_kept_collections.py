@@ -5,7 +5,7 @@ import errno
 import pytest
 
 from lab.rigs.documents import scan
-from lanternfish.library.library import DISK_RESERVE_FILE
+from lanternfish.library.reserve import DISK_RESERVE_FILE
 from lanternfish.store import LocalDisk, StoreError
 from tests.client.restoring import back_up, restore
 from tests.client.test_mirror_room import TAPE, served, used_bytes

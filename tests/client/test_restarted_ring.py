@@ -51,9 +51,10 @@ def test_an_update_does_not_take_the_word_of_one_replica_that_was_cut_off(world,
 
     def read_as_in_a_rolling_outage(ring_reader, page, now):
         """The first replica to answer has missed the edition, and the others are away for a while."""
-        if not stale and ring_reader.relay_id in old_pages:
+        is_publishers = ring_reader._lookup._host is owner.client.host
+        if not (stale or is_publishers) and ring_reader.relay_id in old_pages:
             stale.append(ring_reader.relay_id)
-        if now > back_at:
+        if now > back_at or is_publishers:
             read(ring_reader, page, now)
         elif ring_reader.relay_id in stale:
             read(ring_reader, old_pages[ring_reader.relay_id], now)

@@ -10,6 +10,7 @@ import pytest
 from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
@@ -231,9 +232,17 @@ def test_a_homes_own_mirror_does_not_serve_an_edition_that_quotes_an_excluded_fi
     reader.do("mirror", link=published["link"], to=str(reader.folder / "mirror"))
     owner.call("remove", id=published["id"])
     owner.do("mirror", link=published["link"], to=str(owner.folder / "mirror"))
+    before = [*owner.client.user_node._seedings.values()]
     owner.call("exclude", path=voices, exclude=["cover.png"])
+    assert before and all(seeding.closed for seeding in before)
     owner.sim.run(20)
-    assert all(seeding.closed for seeding in owner.client.user_node._seedings.values())
+    pointer = owner.client.choices.published_edition.pointer  # That of the edition without the collection.
+    empty = SignedEditionPointer.decode(CatalogueUri.parse(published["link"]), pointer).edition
+    going = [one.manifest for one in owner.client.user_node._seedings.values() if not one.closed]
+    assert (
+        all(one.uri == empty or one.name == "desk" for one in going)
+        and not owner.call("search")["collections"]
+    )
 
 
 @pytest.mark.parametrize("method", ["share", "publish"])

@@ -4,6 +4,7 @@ All text in a catalogue comes from its publisher, and is untrusted. Every limit 
 `Catalogue.decode`, so code that holds a `Catalogue` need not check them again.
 """
 
+import hashlib
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -38,6 +39,7 @@ MAX_NAME_CHARACTERS = 255
 # however short it is. A published one has an indented line for each value, of about 20 bytes or more.
 MAX_CATALOGUE_VALUES = MAX_CATALOGUE_BYTES // 14
 MAX_SUBJECTS = 300_000  # In a catalogue with more than this in all, the later collections lose theirs.
+MAX_ENDED_EDITIONS = 32  # A publisher that has more counts them as a takedown of all earlier ones.
 MAX_ALLOWED_EDITIONS = 32  # A collection's further earlier editions are ignored.
 
 _BEFORE_ENTRY_LINK = b'\n   "link": "'  # The link of an earlier edition is indented further.
@@ -91,12 +93,24 @@ class CatalogueEntry(msgspec.Struct, frozen=True, gc=False):  # That saves 16 by
     id: str | msgspec.UnsetType = msgspec.UNSET
     # Set if its publisher cannot tell whether another collection has had its lasting name.
     needs_id: bool | msgspec.UnsetType = msgspec.UNSET
-    # This changes whenever a link of the collection is taken down, and not when one is merely replaced.
+    # This changes whenever the collection is taken down, and not when a link is merely replaced.
     takedowns: NonNegativeCount | msgspec.UnsetType = msgspec.UNSET
     # The day on which it was first listed, or last gained files. A time would show when its publisher works.
     added: date | msgspec.UnsetType = msgspec.UNSET
     described: DescribedFiles | msgspec.UnsetType = msgspec.UNSET
     previews: Previews | msgspec.UnsetType = msgspec.UNSET
+    # The `mark_of_link` of each older edition that has been ended by itself, which stops no other's seeders.
+    ended: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def has_ended(self, link: str) -> bool:
+        return bool(self.ended) and mark_of_link(link) in (self.ended or ())
+
+    def ending(self, links: Iterable[str], known: Iterable[str] = ()) -> "CatalogueEntry":
+        """Adds these older editions, and the `known` marks, to `ended`. If it overflows, all are ended."""
+        marks = {*known, *(self.ended or ()), *map(mark_of_link, links)} - {*map(mark_of_link, self.links)}
+        if len(marks) > MAX_ENDED_EDITIONS:
+            return replace(self, ended=msgspec.UNSET, takedowns=(self.takedowns or 0) + 1)
+        return replace(self, ended=tuple(sorted(marks)) or msgspec.UNSET)
 
     @property
     def links(self) -> tuple[str, ...]:
@@ -109,6 +123,11 @@ class CatalogueEntry(msgspec.Struct, frozen=True, gc=False):  # That saves 16 by
     def to_dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, without its empty elements."""
         return replace(self.about or DublinCore(), description=self.description).truncated_to_limits()
+
+
+def mark_of_link(link: str) -> str:
+    """It cannot be used to fetch the collection."""
+    return hashlib.sha256(link.encode()).hexdigest()[:12]
 
 
 class EntryIndex:
@@ -171,13 +190,16 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             for old in item.earlier or ()
         ]
 
-    def without(self, links: set[str], counts: Mapping[str, int]) -> "Catalogue":
-        """Returns this edition without these links. `counts` has each entry's further takedowns, by link."""
+    def without(
+        self, links: set[str], counts: Mapping[str, int], ended: Mapping[str, Iterable[str]]
+    ) -> "Catalogue":
+        """Returns this edition without these links. `counts` and `ended` add to each entry's, by link."""
 
         def reduced(item: CatalogueEntry) -> CatalogueEntry:
             earlier = tuple(old for old in item.earlier or () if old.link not in links)
             takedowns = (item.takedowns or 0) + counts.get(item.link, 0)
-            return replace(item, earlier=earlier or msgspec.UNSET, takedowns=takedowns or msgspec.UNSET)
+            item = replace(item, earlier=earlier or msgspec.UNSET, takedowns=takedowns or msgspec.UNSET)
+            return item.ending(ended[item.link]) if item.link in ended else item
 
         return replace(
             self, collections=tuple(reduced(one) for one in self.collections if one.link not in links)
@@ -327,6 +349,7 @@ def _within_limits(item: CatalogueEntry, room_for_names: int, room_for_subjects:
         description=item.description[:MAX_DESCRIPTION_CHARACTERS],
         names=item.names and file_names_that_fit(item.names, room_for_names),
         about=about,
+        ended=item.ended and item.ended[:MAX_ENDED_EDITIONS],
         earlier=item.earlier
         and tuple(replace(one, link=one.link.strip().lower()) for one in item.earlier[:MAX_ALLOWED_EDITIONS]),
         cover=item.cover if item.cover and is_cover_safe_to_decode(item.cover) else msgspec.UNSET,

@@ -5,10 +5,12 @@ import sys
 import time
 from typing import TYPE_CHECKING, Any
 
+import click
+
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import print_json, print_notice
 from lanternfish.cli.process import error_for_early_stop, was_signalled
-from lanternfish.cli.work import connect_on_any_network
+from lanternfish.cli.work import connect_on_any_network, is_attended
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.library import keys, takedown
 from lanternfish.library.library import Library
@@ -20,6 +22,8 @@ if TYPE_CHECKING:
     from lanternfish.daemon.local import HomeNode
 
 POLL_INTERVAL_S = 0.25
+# A script that has been refused must end. A mirror that is online has reported long before this.
+UNATTENDED_WAIT_S = 120
 
 
 class TakedownReport:
@@ -35,6 +39,7 @@ class TakedownReport:
         self._is_restricting = is_restricting
         self._is_open = False  # Whether it has named something, and has yet to say how far that has got.
         self._told: str | None = None
+        self._error = ""
         self._last: dict[str, Any] | None = None
 
     def name_what_leaves(self) -> None:
@@ -60,7 +65,9 @@ class TakedownReport:
 
         A success stays the last event, and no error is hidden.
         """
-        has_failed, found = sys.exception() is not None, None
+        error, found = sys.exception(), None
+        has_failed = error is not None
+        self._error = error.format_message() if isinstance(error, click.ClickException) else str(error or "")
         with contextlib.suppress(OSError, Refused):
             self.name_what_leaves()
             choices = self._library.database.choices
@@ -111,12 +118,16 @@ class TakedownReport:
         from lanternfish.daemon.api import AwaitTakedown
 
         deadline = monotonic() + takedown.ANNOUNCEMENT_PATIENCE_S
+        if found and found["carrying"] and self._error and not isinstance(node, DaemonClient):
+            print_notice(f"This command has failed, and stays only to announce its takedown. {self._error}")
         with contextlib.suppress(KeyboardInterrupt, Refused):
             while found and not (found["obstacle"] or found["held"] or was_signalled()):
                 is_needed = found["carrying"] and not isinstance(node, DaemonClient)
                 if is_needed and is_last and self._library.database.choices.has_mirrors:
                     if found["announced"] or monotonic() > deadline:
                         self._tell(found)
+                    if not is_attended(self._common) and monotonic() > deadline + UNATTENDED_WAIT_S:
+                        break
                 elif monotonic() > deadline or (found["announced"] and not is_needed):
                     break
                 time.sleep(POLL_INTERVAL_S)

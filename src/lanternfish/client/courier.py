@@ -14,6 +14,7 @@ from lanternfish.client.task import user_message_for_error
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library.home_kind import kind_of_home
+from lanternfish.library.records import PublishedEdition
 from lanternfish.library.requests import SeederVisibility
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import StoreError
@@ -22,7 +23,7 @@ from lanternfish.store import StoreError
 LINGERING_S = 15.0
 # If no mirror has come after this long, the catalogue is taken to have none left.
 MAX_TAKEDOWN_AGE_S = 14 * 86_400
-RETRY_S = 120.0
+FIRST_RETRY_S, MAX_RETRY_S = 120.0, 6 * 3600.0
 LOOKUP_PATIENCE_S = 20.0
 
 
@@ -100,7 +101,7 @@ class TakedownCourier:
                     await self._host.sleep(0.1)
 
     async def run(self) -> None:
-        client = self._client
+        client, pause = self._client, FIRST_RETRY_S
         while True:
             await client.home_news.wait_until(lambda: self._is_due() and not self.visibility)
             edition, self._obstacle = client.choices.published_edition, None
@@ -114,8 +115,15 @@ class TakedownCourier:
                 self._obstacle = user_message_for_error(error).removesuffix(".")
             client.news.notify()
             if self._obstacle:
-                await client.home_news.wait_until(client.publications_in_home, RETRY_S)
-                self._obstacle = None
+                await client.home_news.wait_until(
+                    partial(self._has_changed, client.choices.published_edition), pause
+                )
+            self._obstacle, pause = None, min(2 * pause, MAX_RETRY_S) if self._obstacle else FIRST_RETRY_S
+
+    def _has_changed(self, edition: PublishedEdition | None) -> bool:
+        return (
+            bool(self._client.publications_in_home()) or self._client.choices.published_edition is not edition
+        )
 
     def _is_due(self) -> bool:
         choices = self._client.choices
@@ -156,10 +164,16 @@ class TakedownCourier:
         from lanternfish.archive.pointer import CatalogueUri
         from lanternfish.client.tasks.announcing import ask_ring
         from lanternfish.client.tasks.own_edition import remember_pointer
+        from lanternfish.library.takedown import NOT_THE_NEWEST
 
         answer = await ask_ring(self._client.user_node, CatalogueUri.parse(link), Side.SEED)
         own = self._client.choices.published_edition
         if answer.newest and not (own and own.pointer == answer.newest.encode()):
+            # An owner who has unsubscribed has dealt with that edition, and has confirmed its shares since.
+            if own and link not in self._client.choices.catalogues:
+                if answer.newest.encode() > own.pointer:
+                    raise Refused(NOT_THE_NEWEST)
+                return
             await remember_pointer(self._client, answer.newest)
 
     async def _carry(self) -> None:

@@ -35,6 +35,7 @@ FIRST_RETRY_S, LONGEST_RETRY_S = 15.0, 600.0
 EDITION_PATIENCE_S = 3600.0
 
 NO_ANSWER = f"{SILENT_RING_CAUSE}, so no collection is served"
+LACKING_EDITION = "its catalogue has a newer edition, which may have taken it down, and has not arrived"
 
 
 class Updater(Protocol):
@@ -88,8 +89,10 @@ class EditionWatch:
         newest = _decode_pointer(link, record.newest)
         if one and one.heard and one.heard.version > newest.version:
             newest = one.heard
-        is_spared = collection and newest.spares(max(record.version, record.waived_version), collection)
-        if not is_spared and (
+        held = max(record.version, record.waived_version)
+        if collection and newest.version > held and str(collection) in record.former_links:
+            return LACKING_EDITION  # A pointer speaks only of the links that the edition before it lists.
+        if not (collection and newest.spares(held, collection)) and (
             cause := why_edition_may_not_be_served(newest, record.version, record.waived_version)
         ):
             return cause

@@ -4,6 +4,7 @@ Each servable link includes the exclusion rules that currently apply. When those
 being served at once, and is served again only after its list of files has been checked against the new rules.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -223,6 +224,7 @@ class SeedManager:
         self._withdrawn: frozenset[bytes] = frozenset()  # The withdrawn content at the last reconciliation.
         # Whether this process has asked the ring for a newer edition of the user's catalogue.
         self.has_looked_up_edition = False
+        self.watched_until = -math.inf  # When it last stopped listening for one, with a quorum behind it.
         self._lookup_news = ConditionVariable(client.host)
         self._is_publishing = False
         self.anthology: AnthologySeeder | None = None

@@ -56,7 +56,7 @@ from lanternfish.library.records import (
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.succession import Succession, find_succession, links_listed_for
-from lanternfish.library.takedown import NOT_THE_NEWEST, counts_by_listed_link
+from lanternfish.library.takedown import NOT_THE_NEWEST, counts_by_listed_link, ended_by_listed_link
 from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
 from lanternfish.manifest.citation import COLLECTION_ID_SIZE, is_collection_id
@@ -123,7 +123,7 @@ def draft_edition(
     roots, today = {*transfer.roots.values()}, datetime.fromtimestamp(unix_time, UTC).date()
     is_newest = holds_newest_edition(library.database, choices)
     taken_down = choices.published_edition.taken_down if choices.published_edition else ()
-    counts = counts_by_listed_link(choices)
+    counts, singly = counts_by_listed_link(choices), ended_by_listed_link(choices)
     ended = {*choices.current_settings.taken_back, *request.end_editions, *(taken_down or ())}
 
     holders = _former_holders(succession, describer)
@@ -182,9 +182,7 @@ def draft_edition(
         cited_as = msgspec.UNSET if name in (item.name, Path(path).name) else name
         takedowns = listing.takedowns + 1 if listing else 0  # A collection that has been away.
         if before:
-            takedowns = (before.takedowns or 0) + max(
-                counts.get(before.link, 0), len(ended.intersection(before.links))
-            )
+            takedowns = (before.takedowns or 0) + max(counts.get(before.link, 0), before.link in ended)
         # Followers of the collection that had this id or name before must not take this one for a correction.
         heir = cited_path[item.link]
         for former in holders.get(ids[heir], []) + holders.get(name, []) * (heir in request.lasting_names):
@@ -199,6 +197,9 @@ def draft_edition(
             added=before.added if before and before.files >= item.files else today,
             described=described[path].reference or msgspec.UNSET,
         )
+        if before:
+            older = singly.get(before.link, set()) | ended.intersection(before.links[1:])
+            items[item.link] = items[item.link].ending(older, before.ended or ())
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(CANNOT_ALLOW_MESSAGE)
     remarks = [describe_unlisted_later_folders(choices, roots)] if choices.outdating_version else []
@@ -408,7 +409,7 @@ def sign_takedown(library: Library, unix_time: float) -> None:
         require_key_of_edition(library.home, last.link)
         signer = load_or_create_signer(library.home)
         catalogue = _load(library, last.document)[1].without(
-            {*(last.taken_down or ())}, counts_by_listed_link(draft)
+            {*(last.taken_down or ())}, counts_by_listed_link(draft), ended_by_listed_link(draft)
         )
         catalogue = with_descriptions_link(catalogue, library.database.load_document)
         content = catalogue.encode()

@@ -8,6 +8,7 @@ The review comes afterwards, and withdraws whatever can be found only by reading
 import contextlib
 import os
 from collections.abc import Collection, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from lanternfish.library.requests import (
     states_exclusions,
     states_no_hidden,
 )
+from lanternfish.library.reserve import drawing_on_reserve
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.library.withdrawals import contents_ended_with, files_given_out_below
 from lanternfish.runtime.errors import Refused
@@ -49,11 +51,10 @@ def withdraw_before_reading(
 
     This blocks, but only on the home's disk.
     """
+    steps = [partial(_withdraw_files, database, requests, cwd, code)]
+    steps += (partial(take_back, database, request, follows_links=False) for request in requests)
     with errors_as_refusals():
-        names = _withdraw_files(database, requests, cwd, code)
-        for request in requests:
-            names += take_back(database, request, follows_links=False)
-        return names
+        return [name for step in steps for name in drawing_on_reserve(database.home, step)]
 
 
 def take_back(

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 
 def with_sources(database: Database, transfer: Transfer, unix_time: float) -> Transfer:
-    """Notes the entry that lists or allows a seeded link, in each followed catalogue that has one."""
+    """Notes the entry that lists, allows or has replaced a seeded link, in each followed catalogue."""
     if not transfer.visibility():
         return transfer
     found, possible = {}, {}
@@ -31,9 +31,11 @@ def with_sources(database: Database, transfer: Transfer, unix_time: float) -> Tr
         from lanternfish.archive.catalogue import entry_with_link
 
         content = followed.document and database.load_document(followed.document)
-        if followed.document and content and (entry := entry_with_link(content, transfer.subject())):
+        link, heir = transfer.subject(), followed.former_links.get(transfer.subject())
+        entry = content and (entry_with_link(content, link) or (heir and entry_with_link(content, heir)))
+        if followed.document and entry and not entry.has_ended(link):
             found[catalogue] = _as_source(followed.document, entry)
-        elif transfer.subject() not in followed.former_links:  # Its owner seeds it in spite of that edition.
+        elif link not in followed.former_links:  # Otherwise its owner seeds it in spite of a takedown.
             possible[catalogue] = followed.version or 0
     return replace(
         transfer, sources=found, possible_sources=possible, requested_at=int(unix_time) if possible else 0
@@ -87,7 +89,12 @@ def obey(database: Database) -> None:
                     listed = index.with_link(transfer.subject())
                     entry = listed or index.continuing(source.id, source.name)
                     # A damaged edition says nothing.
-                    if edition and not listed and (not entry or (entry.takedowns or 0) != source.takedowns):
+                    is_down = not entry or (entry.takedowns or 0) != source.takedowns
+                    if (
+                        edition
+                        and not listed
+                        and (is_down or (entry and entry.has_ended(transfer.subject())))
+                    ):
                         transfer = _stopped(transfer, catalogue)
                     else:
                         source = (

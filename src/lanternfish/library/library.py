@@ -55,6 +55,7 @@ from lanternfish.library.requests import (
     exclusion_rules_by_path,
     takes_something_back,
 )
+from lanternfish.library.reserve import DISK_RESERVE_BYTES, DISK_RESERVE_FILE
 from lanternfish.library.roles import MirrorRole, SeedingRoles, seeding_roles_of
 from lanternfish.library.stated_rules import bind_rules
 from lanternfish.library.validation import (
@@ -85,12 +86,6 @@ if TYPE_CHECKING:
     from lanternfish.library.review import SharingReview
 
 NO_SUCH_TRANSFER_MESSAGE = "There is no such collection. Give an id or name that `list` shows."
-
-
-# A file that reserves disk space for the database. If a download fills the home's disk, this file is deleted
-# to make room for the request that pauses or discards the download. It also makes room to record a refusal.
-DISK_RESERVE_FILE = "library.reserve"
-DISK_RESERVE_BYTES = 128 << 10
 
 
 def new_transfer_id(taken: Collection[str]) -> str:

@@ -105,15 +105,34 @@ def _newly_touched_former_links(
 
 
 def counts_by_listed_link(choices: LibrarySnapshot) -> dict[str, int]:
-    """Returns how many links of each collection have been taken down since the last publication."""
+    """Returns how many links of each collection have been taken down since the last publication.
+
+    An older edition that has been ended by itself does not count.
+    """
+    ended = ended_by_listed_link(choices)
+    return {
+        link: len(own - ended.get(link, set())) for link, own in _taken_down_by_listed_link(choices).items()
+    }
+
+
+def ended_by_listed_link(choices: LibrarySnapshot) -> dict[str, set[str]]:
+    """Returns the older editions of each collection that have been ended by name since then."""
+    named = choices.current_settings.taken_back.keys()
+    found = _taken_down_by_listed_link(choices).items()
+    return {link: ended for link, own in found if (ended := (own & named) - {link})}
+
+
+def _taken_down_by_listed_link(choices: LibrarySnapshot) -> dict[str, set[str]]:
     if not ((edition := choices.published_edition) and edition.taken_down):
         return {}
-    down, counts = {*map(hashed_record_key, edition.taken_down)}, dict[str, int]()
+    down, found = {hashed_record_key(link): link for link in edition.taken_down}, dict[str, set[str]]()
     for one in edition.listings:
-        past = choices.record_at(one.root).past_links
-        own = down.intersection((*past, *map(hashed_record_key, (one.link, *one.foreign_links))))
-        counts[one.link] = max(len(own), counts.get(one.link, 0))
-    return counts
+        keys = (
+            *choices.record_at(one.root).past_links,
+            *map(hashed_record_key, (one.link, *one.foreign_links)),
+        )
+        found.setdefault(one.link, set()).update(down[key] for key in keys if key in down)
+    return found
 
 
 def _has_excluded_file(

@@ -29,13 +29,16 @@ def stated_by(request: PublishCatalogueRequest, choices: LibrarySnapshot) -> lis
             unwanted.add(absolute_path(path))
     places = choices.unsigned_places() | {one.path: one.root for one in choices.listings}
     roots = {root for path, root in places.items() if path in unwanted or root in unwanted}
-    # A share of the folder must not go on serving what its mirrors have been told to stop.
+    return [*links, *links_leaving_with(roots, choices), *sorted(roots)]
+
+
+def links_leaving_with(roots: Collection[str], choices: LibrarySnapshot) -> list[str]:
+    """A share of a folder that leaves must not go on serving what its mirrors have been told to stop."""
     staying = {one.link for one in choices.listings if one.root not in roots}
-    for root in sorted(roots - firmly(choices)):
-        links += [
-            one.link for one in choices.issued_links_of_path(root) if one.listed and one.link not in staying
-        ]
-    return [*links, *sorted(roots)]
+    issued = (
+        one for root in sorted({*roots} - firmly(choices)) for one in choices.issued_links_of_path(root)
+    )
+    return [one.link for one in issued if one.listed and one.link not in staying]
 
 
 def require_older_edition(link: str, choices: LibrarySnapshot) -> str:

@@ -185,14 +185,31 @@ class PointerWatch:
 
 
 async def ask_ring(
-    user: UserNode, uri: CatalogueUri, side: Side, on_wait: Callable[[str], object] = no_op_callback
+    user: UserNode,
+    uri: CatalogueUri,
+    side: Side,
+    on_wait: Callable[[str], object] = no_op_callback,
+    *,
+    has_listened: bool = False,
+    trusts_until: float = -math.inf,
 ) -> RingAnswer:
-    """Waits for the ring's final answer, however long that takes. `on_wait` is told why, if it takes long."""
-    host, news = user.host, ConditionVariable(user.host)
+    """Waits for the ring's final answer, however long that takes. `on_wait` is told why, if it takes long.
+
+    Whoever `has_listened` ever since a quorum answered makes do with fewer relays. One who heard from them
+    only a moment ago even does without any at the time `trusts_until`, unless its own line has failed.
+    """
+
+    def enough() -> RingAnswer | None:
+        is_unbroken = not (watch.line.is_down or watch.line.count_breaks())
+        if began_at < trusts_until <= host.now and is_unbroken:
+            return watch.answer or RingAnswer(watch.pointers, frozenset(), "patience")
+        return watch.answer if has_listened and is_unbroken else watch.final_answer
+
+    host, news, began_at = user.host, ConditionVariable(user.host), user.host.now
     watch, patience = PointerWatch(user, uri, side, news.notify), EXPLAIN_SILENT_RING_AFTER_S
     with TaskGroup(host) as group:
         group.spawn(watch, watch.run())
-        while not (answer := await news.wait_until(lambda: watch.final_answer, patience)):
+        while not (answer := await news.wait_until(enough, patience)):
             on_wait(watch.wait_reason)
             patience = ANSWER_POLL_INTERVAL_S
     return answer

@@ -59,6 +59,7 @@ class OwnEdition:
         self.pointer = SignedEditionPointer.decode(CatalogueUri.parse(record.link), record.pointer)
         self.announcer: CataloguePointerAnnouncer | None = None
         self.desk: Desk | None = None  # It deals with the mirrors while the edition is announced.
+        self.watch: PointerWatch | None = None
         self.descriptions: Seeding | None = None
         self._client, self._host, self._public = client, client.host, public
 
@@ -99,7 +100,7 @@ class OwnEdition:
     ) -> SignedEditionPointer:
         """Announces the edition until the ring has a newer one, and returns that one's pointer."""
         host, user, news = self._host, self._client.user_node, ConditionVariable(self._host)
-        watch = PointerWatch(user, CatalogueUri(self.pointer.key), Side.SEED, news.notify)
+        self.watch = watch = PointerWatch(user, CatalogueUri(self.pointer.key), Side.SEED, news.notify)
         announcer = CataloguePointerAnnouncer(user, self.pointer, host.now, lambda _: notify())
         try:
             with close_on_exit(host, announcer), TaskGroup(host) as group:
@@ -118,7 +119,9 @@ class OwnEdition:
                 assert watch.newest
                 return watch.newest
         finally:
-            self.announcer = self.desk = None
+            if watch.final_answer:
+                self._client.seeds.watched_until = host.now
+            self.announcer = self.desk = self.watch = None
 
     async def _record_progress(
         self,

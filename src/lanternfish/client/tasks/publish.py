@@ -36,6 +36,8 @@ from lanternfish.swarm.upload import Seeding
 USAGE_COUNT_INTERVAL_S = 60
 # After a start, the collections wait at least three times this long for ring relays that do not answer.
 SILENT_RING_PATIENCE_S = 40
+# A new request interrupts the watch for a newer edition. What it had heard stands for this long.
+MAX_UNWATCHED_S = 60
 
 
 class PublishTask(SeedingTask):
@@ -118,7 +120,17 @@ class PublishTask(SeedingTask):
             if self._ring_wait != self._latest.get(WaitingEvent):
                 self.emit_event(self._ring_wait)
 
-        answer = await ask_ring(self.client.user_node, uri, Side.SEED, explain)
+        is_listening = bool(self._own and self._own.watch and self._own.watch.final_answer)
+        trusts_until = self.client.seeds.watched_until + MAX_UNWATCHED_S
+        has_listened = is_listening or self.host.now < trusts_until
+        answer = await ask_ring(
+            self.client.user_node,
+            uri,
+            Side.SEED,
+            explain,
+            has_listened=has_listened,
+            trusts_until=trusts_until,
+        )
         if self._ring_wait:
             self._ring_wait = None
             self._latest.pop(WaitingEvent, None)

@@ -39,6 +39,9 @@ class ReportingMirror(Protocol):
     def is_findable(self) -> bool:
         """Whether readers can get that edition, and those copies, here."""
 
+    @property
+    def awaits_room_for_edition(self) -> bool: ...
+
     def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool: ...
 
     def answer_call(self, uri: ShareUri) -> Coroutine[Any, Any, None]: ...
@@ -175,7 +178,8 @@ class Reporter:
         claims = bytearray(-(-len(held) // 8))
         for place in compress(count(), held):
             claims[place // 8] |= 1 << place % 8
-        report = key + mirror.followed_version.to_bytes(EDITION_VERSION_BYTES)
+        version = 0 if mirror.awaits_room_for_edition else mirror.followed_version  # It cannot pass that on.
+        report = key + version.to_bytes(EDITION_VERSION_BYTES)
         report += len(claims).to_bytes(custody.BITSET_SIZE_BYTES) + claims
         for at in range(0, len(report), MAX_REMARK_BYTES):
             desk.say(report[at : at + MAX_REMARK_BYTES])
