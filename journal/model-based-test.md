@@ -27,6 +27,7 @@ knows only what the daemon's owner knows: which files they made, and which reque
 | `curating` | move collections, exchange their places, change a licence, and give flags to one with `keep` |
 | `visiting` | a gateway's operator follows, cites, mirrors, excludes, publishes and moves the home. It checks what visitors get |
 | `withdrawing` | take a file or a collection down by every route, revise, add and bring back; a nightly script and a new computer; a mirror and a gateway that sleep, lose their line or are killed; a follower who seeds. [It checks](#takedowns) that a takedown reaches every copy, and takes nothing else down |
+| `returning` | do the same, and also drop and rename a folder, end an edition whose file comes back, exclude while an edition is pending, give a mistaken pattern, delete a picture, hand a name over, seed before updating, and publish from another computer. Against 55dfe400, each of those rules breaks an invariant in one step. |
 | `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
 Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a

@@ -13,6 +13,7 @@ from lanternfish.archive.previews import PREVIEWS_FOLDER
 from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.runtime import Refused
 from tests.model.base import pick, picks, require
+from tests.model.files import read_tree
 from tests.model.withdrawing import INDEX, MAX_COLLECTIONS, PRIVATE, Withdrawing, kills
 
 
@@ -38,9 +39,14 @@ class Returning(Withdrawing):
         with self._takedown(name, self._links_of(name), fault):
             self._answer(self.owner, paths=rest, drop_unnamed=not is_asked, public=True)
         self.left_out.add(other := f"{name} (embargoed)")
-        (self.top / name).rename(self.top / other)
+        (self.top / name).rename(self.disk / "aside")
+        # No pattern of the home's matches the new names, so nothing else makes the script ask.
+        for number, content in enumerate(sorted({*read_tree(self.disk / "aside").values()} - self.kept_out)):
+            self.files.write(self.top / other / f"scan {number}", content)
         self._run_the_nightly_script()
-        (self.top / other).rename(self.top / name)
+        with self.by_hand():
+            shutil.rmtree(self.top / other, ignore_errors=True)
+        (self.disk / "aside").rename(self.top / name)
 
     @precondition(lambda self: self._whole())
     @rule(which=picks, new_name=st.sampled_from([PRIVATE, "list"]), fault=kills)

@@ -5,7 +5,6 @@ from unittest.mock import call
 import pytest
 
 from tests.model.machine import play
-from tests.model.withdrawing import PRIVATE
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")  # by a killed daemon
 
@@ -70,7 +69,7 @@ def test_a_takedown_reaches_every_copy_and_takes_nothing_else_down(name):
 
 ROUTES = {
     "a dropped folder is renamed": call.drop_a_collection_and_rename_it(VOICES, is_asked=True, fault=None),
-    "an ended edition's file returns": call.end_an_edition_whose_file_comes_back(0, PRIVATE, fault=None),
+    "an ended edition's file returns": call.end_an_edition_whose_file_comes_back(0, "list", fault=None),
     "an edition is pending": call.exclude_a_file_while_its_edition_is_pending(),
     "a mistaken pattern": call.give_a_pattern_that_matches_everything(),
     "a highlight": call.exclude_a_file_that_is_also_a_highlight(0),

@@ -433,14 +433,14 @@ def sign_takedown(library: Library, unix_time: float) -> None:
 
 
 def note_takedown_announced(library: Library, pointer: bytes) -> None:
-    with library.database.transaction() as draft:
+    with library.using_reserve(), library.database.transaction() as draft:
         if (last := draft.published_edition) and (last.pointer, last.takedown) == (pointer, "signed"):
             draft.editions[SINGLE_ROW_KEY] = replace(last, takedown="announced")
 
 
 def note_edition_held(library: Library, pointer: bytes) -> None:
     """Records that a mirror has an edition, which ends any takedown that it has."""
-    with library.database.transaction() as draft:
+    with library.using_reserve(), library.database.transaction() as draft:
         if last := draft.published_edition:
             is_done = last.pointer == pointer and last.takedown == "announced"
             stage = "held" if is_done else last.takedown
