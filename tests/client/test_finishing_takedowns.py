@@ -255,11 +255,11 @@ def test_ending_one_edition_stops_only_the_seeders_of_that_one(owner, reader, vo
         owner.do("publish", keep=True)
 
 
-def test_consent_to_withdraw_a_collection_also_stops_a_share_of_its_link(owner, voices, maps):
+def test_consent_to_withdraw_a_collection_names_a_share_that_goes_on(owner, voices, maps):
     owner.do("share", path=voices)
     owner.do("publish", paths=[voices, maps], title="Harbour")
-    owner.do("publish", paths=[maps], drop_unnamed=True)
-    assert settle(owner) == {"quay"}
+    notice = owner.do("publish", paths=[maps], drop_unnamed=True)["notice"]
+    assert f"still goes out as {voices}/interviews/names.csv" in notice
 
 
 def test_a_mirror_that_cannot_store_a_takedown_does_not_end_it(owner, reader, voices, maps):

@@ -143,8 +143,7 @@ class SharingReview(NamedTuple):
             )
             if isinstance(request, PublishCatalogueRequest):
                 leaving = {*request.left_out, *(one.root for one in self.succession.dropped if one.root)}
-                gone = leaving - found.keys()
-                taken_back.record(draft, [*taken_back.links_leaving_with(gone, draft), *sorted(gone)])
+                taken_back.record(draft, sorted(leaving - found.keys()))
                 if leaving:
                     draft.mark_as_having_excluded()
             for root in found:

@@ -50,7 +50,10 @@ def describe_staying_copies(
     if not (leaving := {*filter(size_of, leaving)} - choices.withdrawn_contents):
         return None
     shared = ((path.root, one) for path in choices.paths.values() for one in path.links[:1])
-    documents = {root: one.document for root, one in shared if root and not one.listed}
+    # A listed link outlasts the collection's withdrawal by consent, if the folder is shared too.
+    sharing = {root for one in choices.transfers.values() if one.shared_path() for root in one.roots.values()}
+    going_on = (one for one in shared if one[1].link not in taken_back)
+    documents = {root: one.document for root, one in going_on if root and (root in sharing or not one.listed)}
     listed = {
         one.root: choices.document_of_listing(one) for one in choices.listings if one.root not in taken_back
     }

@@ -29,10 +29,10 @@ def stated_by(request: PublishCatalogueRequest, choices: LibrarySnapshot) -> lis
             unwanted.add(absolute_path(path))
     places = choices.unsigned_places() | {one.path: one.root for one in choices.listings}
     roots = {root for path, root in places.items() if path in unwanted or root in unwanted}
-    return [*links, *links_leaving_with(roots, choices), *sorted(roots)]
+    return [*links, *_links_leaving_with(roots, choices), *sorted(roots)]
 
 
-def links_leaving_with(roots: Collection[str], choices: LibrarySnapshot) -> list[str]:
+def _links_leaving_with(roots: Collection[str], choices: LibrarySnapshot) -> list[str]:
     """A share of a folder that leaves must not go on serving what its mirrors have been told to stop."""
     staying = {one.link for one in choices.listings if one.root not in roots}
     issued = (
