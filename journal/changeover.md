@@ -18,7 +18,9 @@ Suppose that every relay has a list within 75 s of the first that does. Until th
 From then on, all relays hold the new list, and each that counts belongs to the new ring. At any moment the publisher's four and the reader's five therefore lie in one set of eight.
 The users' own lists play no part. The same 75 s let a running publisher move its pointer before the new relays' word counts.
 
-A ring of fewer than eight needs smaller quorums, which would break this. So a relay also gives the size of its largest recent ring, and does not count for a user whose ring is smaller.
+A ring of fewer than eight needs smaller quorums, which would break this. So a relay also gives the size of its largest recent ring, and counts only in a quorum that would do for that size.
+At first it did not count at all for a user whose ring was smaller. A tester showed that every departure from a small network then stopped all catalogues for 75 s. Two relays
+that had missed the list stopped them until a directory returned, and so did one relay that the user shunned.
 
 | option | outcome |
 |---|---|
@@ -74,6 +76,7 @@ The download does nothing new before its fifteenth second, and the two columns d
 
 - After a list that replaces half of a catalogue's ring, its publisher and new followers wait for up to 75 s.
 - The proof needs relays to have the list in time. Five relays of one ring that the directories cannot reach, and a reader whose guards are all behind too, still make an old quorum.
+- A ring that shrinks to four relays or fewer has no quorum for the old size. A reader then makes do with all in reach, as it always does there.
 - A stranger can make a relay sort its ring for six values of each list, which takes about 3 ms each at 3,000 relays.
 
 The storms are in `tests/promises/test_changing_lists.py`. They run whole daemons with the real periods, while the list goes from 8 relays to 40 and back.

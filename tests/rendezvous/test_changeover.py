@@ -193,3 +193,25 @@ def test_a_ring_relay_that_claims_a_newer_list_holds_nobody_up(lie, relays):
     newcomer = Reader(world).look_up()
     world.sim.run_until(lambda: all(publisher.published + newcomer.quorums) and all(newcomer.heard), 20)
     assert never(world, lambda: not all(reader.quorums + newcomer.quorums), 200)
+
+
+@pytest.mark.parametrize("longer_at", ["nobody", "relays that missed the list", "all, for we shun one"])
+def test_a_small_ring_that_loses_one_relay_holds_nobody_up(longer_at):
+    world = RealWorld(1, 6)
+    if longer_at == "all, for we shun one":
+        shunned = world.signed.relays[0]
+    else:
+        shunned = None
+        world.relays[5].kill()
+        for relay in world.relays[: 2 * (longer_at != "nobody")]:
+            withhold_lists(relay.node.directory_client)
+        world.wait_for_list()
+    world.sim.run(10)
+    publisher, reader = Publisher(world), Reader(world)
+    for user in (publisher, reader) if shunned else ():
+        seen = user.node.directory_client._seen_sides
+        seen._was_on_other_side = shunned.__eq__
+    publisher.publish(1)
+    world.sim.run_until(lambda: all(publisher.published), 20)
+    reader.look_up()
+    world.sim.run_until(lambda: all(reader.quorums) and all(reader.heard), 20)

@@ -33,9 +33,13 @@ class RingPlace:
             return None
         return cls(ring_size, reader.uint(1), bool(reader.uint(1)), reader.uint(8))
 
-    def counts_in_quorum(self, ring_size: int) -> bool:
-        """Whether a user whose own ring has `ring_size` relays may count this one."""
-        return self.index < TOPIC_RING_SIZE and not self.is_new and self.ring_size <= ring_size
+    @property
+    def is_in_every_ring(self) -> bool:
+        return self.index < TOPIC_RING_SIZE and not self.is_new
+
+    def has_outgrown(self, ring_size: int, held: RelayList) -> bool:
+        """Whether a newer list than the user's has a longer ring, of which the user knows only a part."""
+        return self.counter > held.counter and self.ring_size > ring_size
 
     def has_left(self, first: int, held: RelayList) -> bool:
         """Whether a newer list than the user's has put the relay beyond the topic's `first` relays."""

@@ -6,7 +6,7 @@ It counts only those that belong to the ring by their own lists too (`ring_place
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Any, Literal
 
 from lanternfish.directory import Relay
@@ -86,9 +86,11 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         if not self.answered:
             return None
         ring = self._replicas_and_reserves(self._topic(now))
-        unheard = [relay for relay in ring if relay.id not in self._answerers]
-        if self._had_quorum or _leaves_quorum(ring, unheard):
+        if self._had_quorum or self._is_quorum(self._answerers, ring):
             return "quorum"
+        unheard = [
+            relay for relay in ring if relay.id not in self._answerers or self._has_outgrown(relay.id, ring)
+        ]
         paths = self._circuits.paths
         guards = [guard for guard, _ in paths.lanes_in_use(now)]
         if (ring and guards) and not any(
@@ -107,8 +109,31 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         return self._ring(topic, TOPIC_RING_SIZE)
 
     def _has_heard_enough(self, now: float) -> bool:
-        ring = self._replicas_and_reserves(self._topic(now))
-        return _leaves_quorum(ring, [relay for relay in ring if relay.id not in self._answerers])
+        return self._is_quorum(self._answerers, self._replicas_and_reserves(self._topic(now)))
+
+    def _is_quorum(self, ids: Container[bytes], ring: list[Relay]) -> bool:
+        """A relay that knows of a longer ring than ours counts only in a quorum that would do there."""
+        own_size = min(len(ring), TOPIC_RING_SIZE)
+        sizes = [self._ring_size_at(relay.id) for relay in ring if relay.id in ids]
+        # A publisher reaches fewer than four relays of a tiny network, so three are read even there.
+        least = min(PARALLEL_RING_READERS, len(ring) - 1)
+        return bool(ring) and any(
+            sum(one <= size for one in sizes)
+            >= max(least, len(ring) + size - own_size - DESCRIPTOR_REPLICAS + 1)
+            for size in range(own_size, TOPIC_RING_SIZE + 1)
+        )
+
+    def _ring_size_at(self, relay_id: bytes) -> int:
+        return place.ring_size if (place := self._places.get(relay_id)) else 0
+
+    def _has_outgrown(self, relay_id: bytes, ring: list[Relay]) -> bool:
+        held, place = self._directory_client.current, self._places.get(relay_id)
+        return bool(held and place and place.has_outgrown(len(ring), held))
+
+    def _disputes(self, relay_id: bytes, ring: list[Relay]) -> bool:
+        """Whether a relay's lists differ from ours, so that its next answer may count for more."""
+        place = self._places.get(relay_id)
+        return place is not None and not (place.is_in_every_ring and place.ring_size <= len(ring))
 
     def _note_page(self, reader: _RingReader, page: DescriptorPage, is_last: bool, now: float) -> None:
         if page.refilling:
@@ -124,9 +149,11 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         usual = ring[:TOPIC_RING_SIZE]  # A further replica stands beyond them by any list.
         places = self._places | {reader.relay_id: page.place}
         self._places = {relay.id: place for relay in usual if (place := places.get(relay.id))}
-        disputing = [id for id, place in self._places.items() if not place.counts_in_quorum(len(usual))]
-        self._has_met_changeover |= len(disputing) >= CHANGEOVER_WITNESSES
-        heard = {*self._answerers, reader.relay_id if is_last else b""}.difference(disputing)
+        self._has_met_changeover |= (
+            sum(self._disputes(id, ring) for id in self._places) >= CHANGEOVER_WITNESSES
+        )
+        outside = (id for id, place in self._places.items() if not place.is_in_every_ring)
+        heard = {*self._answerers, reader.relay_id if is_last else b""}.difference(outside)
         self._answerers = {relay.id: None for relay in ring if relay.id in heard}
         self._notice_outdated_list(ring, now)
         self._had_quorum |= self._has_heard_enough(now)
@@ -135,13 +162,13 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
         """Withdraws the quorum if so many relays have left the ring that the others could not form one."""
         held = self._directory_client.current
         assert held
-        size = len(ring[:TOPIC_RING_SIZE])
         ahead = {id: place for id, place in self._places.items() if place.counter > held.counter}
-        gone = [one for one in ring if one.id in ahead and not ahead[one.id].counts_in_quorum(size)]
+        gone = {id for id, place in ahead.items() if not place.is_in_every_ring}
         replaced = [
             one
             for one in ring[:DESCRIPTOR_REPLICAS]
-            if one in gone or (one.id in ahead and ahead[one.id].has_left(DESCRIPTOR_REPLICAS, held))
+            if one.id in ahead
+            and (self._disputes(one.id, ring) or ahead[one.id].has_left(DESCRIPTOR_REPLICAS, held))
         ]
         if len(replaced) < CHANGEOVER_WITNESSES:
             self._reread_at, self._is_outdated = math.inf, False
@@ -152,14 +179,9 @@ class QuorumLookup(DescriptorLookup[DescriptorT]):
             self._reread_at, self._is_outdated, self._answerers = now + 2 * pause_s, True, {}
             for visitor in self._readers[PARALLEL_RING_READERS:]:
                 visitor.poll_now()
-        if self._had_quorum and self._is_outdated and not _leaves_quorum(ring, gone):
+        remaining = {relay.id for relay in ring} - gone
+        if self._had_quorum and self._is_outdated and not self._is_quorum(remaining, ring):
             self._had_quorum, self._patience_left_s = False, QUORUM_PATIENCE_S
-
-
-def _leaves_quorum(ring: list[Relay], unheard: list[Relay]) -> bool:
-    # A publisher reaches fewer than four relays of a tiny network, so three are read even there.
-    is_enough = len(ring) - len(unheard) >= min(PARALLEL_RING_READERS, len(ring) - 1)
-    return bool(ring) and is_enough and len(unheard) < DESCRIPTOR_REPLICAS
 
 
 class _Visitor(_RingReader):
@@ -175,7 +197,8 @@ class _Visitor(_RingReader):
     def _candidates(self, now: float) -> list[Relay]:
         lookup = self._lookup
         ring = lookup._replicas_and_reserves(self._topic)
-        passed = {*lookup._answerers, *(reader.relay_id for reader in lookup._readers)}
+        settled = (id for id in lookup._answerers if not lookup._disputes(id, ring))
+        passed = {*settled, *(reader.relay_id for reader in lookup._readers)}
         reserves_first = ring[DESCRIPTOR_REPLICAS:] + ring[:DESCRIPTOR_REPLICAS]
         return sorted(
             (relay for relay in reserves_first if relay.id not in passed),
@@ -201,8 +224,7 @@ class _Visitor(_RingReader):
     def _read(self, encoded: bytes, now: float) -> None:
         lookup, relay_id = self._lookup, self.relay_id
         super()._read(encoded, now)
-        place, size = lookup._places.get(relay_id), len(lookup._replicas_and_reserves(self._topic))
-        if is_disputing := place and not place.counts_in_quorum(size):
+        if is_disputing := lookup._disputes(relay_id, lookup._replicas_and_reserves(self._topic)):
             lookup._avoided_until[relay_id] = now + lookup._directory_client.changeover_s
         if (is_disputing or relay_id in lookup._answerers) and not lookup._closed:
             self._leave(FAST_POLL_INTERVAL_S, now)  # The usual readers may complete the quorum meanwhile.

@@ -233,9 +233,9 @@ class PublishedDescriptor:
         """Reserves may stand in. A ring that is too small to have them all needs only those in reach."""
         ring = self._ring(topic)
         held = [each for each in placements if each.is_held and each.relay in ring]
-        disputed = sum(map(self._disputes_ring, held))
-        if len(held) - disputed >= DESCRIPTOR_REPLICAS:
+        if sum(not each.place or each.place.is_in_every_ring for each in held) >= DESCRIPTOR_REPLICAS:
             return True
+        disputed = sum(map(self._disputes_ring, held))
         has_tried_all = all(each.is_held or each.failing or each.refused for each in placements)
         # One relay's word does not hold a publication up, as its refusal would not.
         return 0 < len(ring) < TOPIC_RING_SIZE and has_tried_all and disputed < min(2, len(held))
@@ -253,8 +253,10 @@ class PublishedDescriptor:
 
     def _disputes_ring(self, placement: Placement) -> bool:
         """Whether a relay has said that some readers' quorums may leave it out."""
-        place = placement.place
-        return place is not None and not place.counts_in_quorum(len(self._ring(placement.topic)))
+        relays, place = self.announcer.directory_client.current, placement.place
+        if not (relays and place):
+            return False
+        return not place.is_in_every_ring or place.has_outgrown(len(self._ring(placement.topic)), relays)
 
     def awaits_changeover_at(self, placement: Placement) -> bool:
         """Whether the descriptor may count as stored as soon as this relay's lists agree with ours."""
