@@ -261,8 +261,8 @@ many relays that last, which dilutes an attacker in every draw.
 ## Drawing again when capacity has returned
 
 If the fast relays die and come back under new keys, users keep the slow guards that they took meanwhile, for months. So a
-guard or middle is drawn again once its pool has twice the capacity that it had at its lowest. The rule reads only the list,
-and spends the usual budget of draws. To trigger it, an attacker must remove and restore half of a side, or supply half.
+guard or middle is drawn again once its pool has twice the capacity that it had at the draw. The rule reads only the list,
+and spends the usual budget of draws. At first it went by the pool's lowest capacity since the draw, and [one fast relay could then replace everybody's guards each night](bugs/one_fast_relays_restarts_replace_everybodys_guards.md).
 
 ## Replayed first messages
 

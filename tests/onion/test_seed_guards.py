@@ -441,7 +441,7 @@ def test_a_guard_that_is_drawn_again_does_not_count_as_used(scene_with, seed_rel
     scene.world.settle()
     earlier = paths.sample
     for tenure in paths._guard_sample._tenures.values():
-        tenure.min_pool_capacity //= 2 * REDRAW_AT_POOL_GROWTH_FACTOR
+        tenure.pool_at_draw //= 2 * REDRAW_AT_POOL_GROWTH_FACTOR
     scene.sim.run_until(lambda: paths.sampled_guards(scene.sim.now) != earlier, 120)
     scene.sim.run(10)
     assert all(scene.sent[sharer.machine, guard.address] for guard in paths.used_guards)

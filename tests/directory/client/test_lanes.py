@@ -198,3 +198,16 @@ def test_a_lane_whose_relays_become_related_is_not_used_and_later_gets_a_new_mid
     assert len(lanes(paths, 20)) == 3 and changed[0] not in lanes(paths, 20)
     assert paths.path_from_guard(changed[0], 20) is None
     assert lanes(paths, DAY + 40)[changed[0]][0].id != middle.id
+
+
+@pytest.mark.parametrize("side", Side)
+def test_a_relay_with_most_of_the_capacity_may_leave_every_night(side):
+    fast = fake_relay(900, side, 240 * MBIT)
+    slow = [fake_relay(number, capacity=2 * MBIT) for number in range(40)]
+    reader, paths = seeder_over([fast, *slow], side)
+    before = paths.sampled_guards(0), dict(paths._lane_middles)
+    for night in range(1, 5):
+        reader.publish(slow, at=night * DAY)
+        paths.sampled_guards(night * DAY)
+        reader.publish([fast, *slow], at=night * DAY + 8 * HOUR)
+        assert (paths.sampled_guards(night * DAY + 8 * HOUR), paths._lane_middles) == before

@@ -147,7 +147,7 @@ class GuardSample:
                 self._expiry_times.setdefault(id, end)
         self._tenures = {id: self._tenures.get(id) or RelayListingHistory(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
-            tenure.record_listing(listed(id) is not None, pool, unix)
+            tenure.record_listing(listed(id) is not None, unix)
         present = [relay for id in self._expiry_times if (relay := listed(id))]
 
         for place, old in enumerate(present[:GUARD_SAMPLE_SIZE]):
@@ -222,7 +222,7 @@ class GuardSample:
         if changed and not self._host.save_at_once(self._name, record, or_later=False):
             return False
         tenures = b"".join(
-            _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()
+            _TENURE.pack(id, t.pool_at_draw, t.absent_since) for id, t in self._tenures.items()
         )
         if tenures != (self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._host.save_value(f"tenures-{self._name}", tenures)

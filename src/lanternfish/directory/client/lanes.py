@@ -106,7 +106,7 @@ class Lanes:
             middle = listed(each.middle_id)
             if middle and id in listed_guards and is_related(middle, [listed_guards[id]]):
                 middle = None
-            each.tenure.record_listing(middle is not None, pool, unix)
+            each.tenure.record_listing(middle is not None, unix)
             if middle and id in listed_guards:
                 middles[id] = middle
         # New guards get their lanes first, because those lanes may make it unnecessary to replace a delisted
@@ -160,7 +160,7 @@ class Lanes:
                 lane.middle_id,
                 lane.delay,
                 lane.guard_capacity,
-                lane.tenure.min_pool_capacity,
+                lane.tenure.pool_at_draw,
                 lane.tenure.absent_since,
             )
             for id, lane in self.by_guard.items()

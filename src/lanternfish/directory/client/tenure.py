@@ -6,9 +6,9 @@ consensus, and never on circuit or link failures. journal/lanes.md has the reaso
 
 from dataclasses import dataclass
 
-# A guard or middle relay is redrawn once the total capacity of the candidates reaches this multiple of its
-# lowest value. To force a redraw, an attacker must remove and restore half of that capacity, or supply half
-# of it.
+# A guard or middle relay is redrawn once the total capacity of the candidates reaches this multiple of what
+# it was at the draw. To force a redraw, an attacker must supply half of that capacity, or have removed half
+# of it at the time. A dip in between counts for nothing, since one fast relay may leave every night.
 REDRAW_AT_POOL_GROWTH_FACTOR = 2
 
 
@@ -35,13 +35,11 @@ class ListTime:
 class RelayListingHistory:
     """What the consensus has said about one guard or lane middle relay since the user chose it."""
 
-    # The lowest total capacity of the candidate relays, in any consensus that listed this relay.
-    min_pool_capacity: int
+    pool_at_draw: int  # The total capacity of the candidate relays when this one was chosen.
     absent_since: int = 0  # The Unix time at which the relay was delisted, or 0 while it is listed.
 
-    def record_listing(self, is_listed: bool, pool: int, unix: float) -> None:
+    def record_listing(self, is_listed: bool, unix: float) -> None:
         if is_listed:
-            self.min_pool_capacity = min(self.min_pool_capacity, pool)
             self.absent_since = 0
         else:
             self.absent_since = min(self.absent_since or int(unix), int(unix))
@@ -51,11 +49,8 @@ class RelayListingHistory:
         return bool(self.absent_since) and unix < self.absent_since + absence
 
     def has_pool_doubled(self, pool: int) -> bool:
-        """Whether the candidates' capacity has doubled since its lowest point during this relay's tenure.
-
-        The relay was then chosen or retained while most of today's capacity was absent.
-        """
-        return not self.absent_since and pool >= REDRAW_AT_POOL_GROWTH_FACTOR * max(1, self.min_pool_capacity)
+        """Whether the candidates' capacity has doubled, so that most of it had no chance at the draw."""
+        return not self.absent_since and pool >= REDRAW_AT_POOL_GROWTH_FACTOR * max(1, self.pool_at_draw)
 
 
 class DrawRateLimiter:
