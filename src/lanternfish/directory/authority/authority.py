@@ -73,6 +73,7 @@ class Authority:
             is_home_new=self._is_home_new,
             is_network_new=network.earlier == (),
         )
+        self.reachability.promptly_answered_at = lambda: catch_up.promptly_answered_at
         self.voting = Voting(
             host,
             self.gossip,

@@ -30,6 +30,8 @@ RELAYS_ASKED_FOR_HISTORY = 3
 ANSWER_LIFETIME_PROBES = 3
 # The relays are given this many retry intervals to answer, so that the fastest of them does not decide alone.
 RELAY_ANSWER_WAIT_RETRIES = 2
+# An answer that takes longer than this has waited in a queue, or needed a second question.
+PROMPT_ANSWER_S = 1.5
 MAX_UNANSWERED_POLLS = 64  # When more sources than this have not answered, the oldest is forgotten.
 # A new network waits this many periods for all its authorities, and then starts with a majority of them.
 FOUNDING_TIMEOUT_PERIODS = 12
@@ -63,7 +65,8 @@ class CatchUp:
         self._relays = relays
         self._periods = directory_client.periods
         self._lifetime = ANSWER_LIFETIME_PROBES * self._periods.probe
-        self._unanswered: dict[Link, AddressAndKey] = {}
+        self.promptly_answered_at = -math.inf  # The last time that the authority's own line was seen to work.
+        self._unanswered: dict[Link, tuple[AddressAndKey, float]] = {}  # With the time of the first question.
         delay = FOUNDING_DELAY_PERIODS * self._periods.consensus
         self._found_at: Callable[[], float] = lambda: (
             now + delay if is_home_new else first_knock_at() + max(delay, FOUNDING_DELAY_AFTER_WIPE_S)
@@ -200,15 +203,18 @@ class CatchUp:
         ask = ConsensusRequest.from_holder(held, NO_DOCUMENT_ID, (0,)).encode()
         for address, key in self._colleagues() + self._host.random.sample(relays, min(count, len(relays))):
             link = self._links.connect(address, key, now)
-            self._unanswered[link] = address, key
+            self._unanswered.setdefault(link, ((address, key), now))
             link.send_message(MessageType.ASK, ask, now)
         evict_oldest_entries(self._unanswered, MAX_UNANSWERED_POLLS)
         is_answered = now - self._answered_at <= self._periods.probe
         self._timer.set(now + (self._periods.probe if is_routine and is_answered else self._periods.retry))
 
     def _on_part(self, link: Link, part: ConsensusPart, now: float) -> None:
-        if (source := self._unanswered.pop(link, None)) is None:
+        if link not in self._unanswered:
             return
+        source, asked_at = self._unanswered.pop(link)
+        if now < asked_at + PROMPT_ANSWER_S:
+            self.promptly_answered_at = now
         if now - self._answered_at > self._lifetime:
             self._start_again(now)
         self._answered_at = now

@@ -10,8 +10,8 @@ opened to the authority, on which it has proved its key. Its answer repeats a no
 shows that the relay still receives packets at the address that it is counted against.
 
 A relay's silence is counted in unanswered calls and probes, not in seconds, and only while the authority
-hears from some relay, or from all the other authorities. An authority that was paused or disconnected, alone
-or together with another, therefore does not blame the relays.
+hears from some relay, or from all the other authorities, and its own polls are answered promptly. An
+authority that was paused, disconnected or starved, alone or together with another, therefore blames no relay.
 """
 
 import math
@@ -67,6 +67,9 @@ MAX_CANDIDATES_PER_MACHINE = 4
 MAX_CANDIDATE_MISSED_PROBES = 6
 # A relay is reported as silent after this many probes, of which the last may still be answered.
 SILENT_AFTER_PROBES = 4
+# A prompt answer shows for this many probe intervals that the authority's line works. That is longer than the
+# time between its polls, and shorter than it takes to give a relay up.
+LINE_EVIDENCE_PROBES = 1.25
 PROBES_PER_REACHABILITY_CALL = 5
 MAX_REMEMBERED_RULINGS = 4096  # When more refusals than this are remembered, the oldest is forgotten.
 # The fraction of probes that are answered is averaged over about this many probes.
@@ -137,6 +140,7 @@ class ReachabilityTester:
     ) -> None:
         self.first_knock_at = math.inf
         self.is_banned: Callable[[bytes, Collection[Address]], bool] = lambda key, addresses: False
+        self.promptly_answered_at: Callable[[], float] = lambda: -math.inf
         self._heard_at = -math.inf
         self._answer_rate = 1.0
         self._host = host
@@ -365,8 +369,12 @@ class ReachabilityTester:
             else:
                 self._send_probe(target, seat, now)
             self._note_outcome(target, answered=False)
-            target.misses += bool(target.candidate) or now - self._heard_at < self._periods.probe
+            target.misses += bool(target.candidate) or self._is_own_line_working(now)
         target.timer.set(now + (self._interval() if dead or self._is_overloaded() else self._periods.retry))
+
+    def _is_own_line_working(self, now: float) -> bool:
+        is_answered = now - self.promptly_answered_at() < LINE_EVIDENCE_PROBES * self._periods.probe
+        return is_answered and now - self._heard_at < self._periods.probe
 
     def _call(self, target: ProbeTarget) -> None:
         def answered(now: float) -> None:
