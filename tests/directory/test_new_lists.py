@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from lab import MBIT
+from lab.internet import Fifo
 from lab.rigs.changeover import RealWorld
 from lab.rigs.directory import directory_client, key_of
 from lab.world import Original
@@ -167,3 +168,70 @@ def test_a_relay_may_be_stopped_properly_and_started_again_any_number_of_times()
         world.sim.run(15)
     run_to_next_list(world)
     assert world.is_list_true()
+
+
+def test_a_list_that_has_lost_most_relays_stops_no_download_that_still_works():
+    world, film = RealWorld(1, 8), Original.make("film", [8_000_000])
+    world.run_until_before_list(300)
+    world.seeder(film, up=0.2 * MBIT)
+    reader = world.downloader(film)
+    lost, faulty = {relay.address for relay in world.relays[1:]}, world.authorities[:2]
+    world.sim.taps.append(lambda sender, to, *_: sender not in faulty or to not in lost)
+    run_to_next_list(world)
+    world.sim.run_until(lambda: has_newest(world, reader.machine), 30)
+    assert len(world.signed.relays) == 1 and not reader.saved_at
+    for _ in range(3):
+        before = reader.verified
+        world.sim.run(30)
+        assert reader.verified > before
+
+
+def test_directories_whose_uplinks_are_starved_blame_no_relay():
+    world = RealWorld(1, 14)
+    world.run_until_before_list(599)
+    lines = {directory: directory.up for directory in world.authorities[1:]}
+    for directory in lines:
+        directory.up = Fifo(0.008 * MBIT, 2)
+    world.run_until_before_list(75)
+    for directory, line in lines.items():
+        directory.up = line
+    run_to_next_list(world)
+    assert world.is_list_true()
+
+
+def with_lanes_through_download_relays():
+    """Returns a world whose fast relays, from which middles are drawn, are no seeder's guards."""
+    world = RealWorld(1, 0)
+    guards = [world.relay(side=Side.SEED, up=MBIT) for _ in range(6)]
+    middles = [world.relay(side=Side.DOWNLOAD, up=8 * MBIT) for _ in range(12)]
+    for _ in range(4):
+        world.relay(side=Side.DOWNLOAD, up=MBIT)
+    world.wait_for_list()
+    return world, guards, middles
+
+
+def test_a_seeder_whose_middles_have_all_gone_fetches_the_list_that_replaces_them():
+    world, _, middles = with_lanes_through_download_relays()
+    world.run_until_before_list(400)
+    world.seeder(TALK)
+    world.settle()
+    for relay in middles:
+        relay.kill()
+    world.wait_for_list()
+    reader = world.downloader(TALK)
+    world.sim.run_until(lambda: reader.saved_at, 60)
+
+
+def test_a_seeder_asks_no_directory_while_a_guard_with_a_dead_middle_answers():
+    world, guards, middles = with_lanes_through_download_relays()
+    seeders = [world.seeder(TALK) for _ in range(8)]
+    world.settle()
+    world.sim.run(10)
+    guards.remove(survivor := guards_of(world, seeders[0])[0])
+    users = {seeder.machine for seeder in seeders if survivor in guards_of(world, seeder)}
+    for relay in guards + middles:
+        relay.kill()
+    contacted = set()
+    world.sim.taps.append(lambda sender, to, *_: sender not in users or not contacted.add(to))
+    world.sim.run(200)
+    assert users and contacted.isdisjoint(directory.address for directory in world.authorities)

@@ -13,6 +13,7 @@ from lanternfish.directory.client.path_selection import has_saved_guards
 from lanternfish.host import Host, no_op_callback
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri, WholeCollection
+from lanternfish.node.delistings import Delistings
 from lanternfish.node.guard_recovery import GuardRecovery
 from lanternfish.node.tcp_fallback import TcpFallback
 from lanternfish.node.tolerance import WaitTolerance
@@ -78,8 +79,9 @@ class UserNode:
         self.find_catalogue: CatalogueFinder | None = None  # Set by an owner that follows catalogues.
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
+        self.directory_client.rounds.chooser.answering_guards = self._answering_guards
         self.directory_client.rounds.chooser.sides_in_use = lambda: self._sides_in_use(host.now)
-        self.directory_client.listeners.append(self._leave_unlisted_relays)
+        Delistings(self.directory_client, self._circuits.values())
         self.tcp_fallback = TcpFallback(host, self.links, self.directory_client, self._circuits_in_use)
         self._idle_pools = IdleConnectionPools(host)
         self._seed_guards = SeedGuards(
@@ -348,11 +350,6 @@ class UserNode:
             if circuits.circuits_per_relay or now < circuits.paths.used_at + SIDE_IN_USE_S
         ]
 
-    def _leave_unlisted_relays(self, now: float) -> None:
-        assert self.directory_client.current
-        for circuits in list(self._circuits.values()):
-            circuits.leave_unlisted_relays(self.directory_client.current, now)
-
     def _circuits_in_use(self, side: Side, now: float) -> CircuitManager | None:
         return self._circuits.get(side) if side in self._sides_in_use(now) else None
 
@@ -368,6 +365,14 @@ class UserNode:
             if not guards and own.paths.are_all_guards_refused and Side.DOWNLOAD not in sides:
                 return None
         return guards if sides or self._sides is None else None
+
+    def _answering_guards(self, now: float) -> list[Relay]:
+        """Returns the guards that have lately been reached, whether or not they are in use."""
+        linked, answering = self.links.open_outgoing_addresses(), []
+        for paths in (self._circuits[side].paths for side in self._sides_in_use(now)):
+            resting = [guard for guard in paths.guards.resting if paths.claim_guard(guard, now)]
+            answering += (guard for guard in paths.sample if guard.address in linked or guard in resting)
+        return answering
 
     def _hide_unless(self, public: bool) -> None:
         """Records whether the node seeds publicly. It does not, as long as any hidden seeding is open."""

@@ -135,10 +135,7 @@ class CircuitManager:
         return circuit
 
     def leave_unlisted_relays(self, listed: RelayList, now: float) -> None:
-        """Closes the circuits through any relay that a new list lacks, and the link to such a first hop.
-
-        The list does not say why a relay has gone. It may have been banned for watching its circuits.
-        """
+        """Closes the circuits through any relay that a new list lacks, and the link to such a first hop."""
         for circuit in list(self._circuits):
             if not all(listed.get_reachable_or_outbound(relay.id) for relay in circuit.path):
                 circuit.abort(CloseReason.NOT_LISTED, now)

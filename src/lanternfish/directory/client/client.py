@@ -57,7 +57,7 @@ class DirectoryClient:
         # Callbacks for every list that is to come into use, before it has been saved.
         self.on_list_verified: list[Callable[[RelayList, float], None]] = []
         # Callbacks for every list that comes into use as `current`, even if no relay changed.
-        self.on_list_in_use: list[Callable[[RelayList], None]] = []
+        self.on_list_in_use: list[Callable[[RelayList, float], None]] = []
         # Whether the sources have answered or timed out at least once since startup.
         self.caught_up = False
         # Callbacks for each document that cannot be verified. They may raise `Malformed`.
@@ -250,7 +250,7 @@ class DirectoryClient:
         if old and self._is_user:
             self._seen_sides.close_links_to_changed_sides(old, now)
         for follower in self.on_list_in_use:
-            follower(new)
+            follower(new, now)
         if old is None or _contents(old) != _contents(new):
             self.changed_at = now
             for listener in list(self.listeners):

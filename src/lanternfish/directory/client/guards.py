@@ -64,6 +64,11 @@ class Guards:
         ]
 
     @property
+    def resting(self) -> list[Relay]:
+        """The guards that answer, but are out of use because their lanes have failed."""
+        return [relay for relay in self._members if self._fault(relay.id) not in (None, GuardFault.SILENT)]
+
+    @property
     def witnesses(self) -> list[Relay]:
         """The guards whose answers would confirm the suspects' failures. Those in use are asked first."""
         sound = self._sound(self._members) if self._suspects else []

@@ -82,7 +82,7 @@ class FetchRounds:
         self._answered_by: list[Address] = []
         self._preferred: Address | None = None
         self._in_round = self._asks_all_sources = self._other_relays_asked = self._has_rested = False
-        self._began = self._ended = self._next_source_at = -math.inf
+        self._began = self._ended = self._last_resorts_at = self._next_source_at = -math.inf
         self._due_if_used = math.inf
         self._answers = self._source_count = 0
         # The waiting time, in seconds, that an authority gave in its last BUSY message.
@@ -165,12 +165,16 @@ class FetchRounds:
 
     def _add_requests(self, now: float) -> None:
         if self._sources.last_resorts and (
-            now >= self._began + GUARDS_HEAD_START_S or not (self._requests or self._sources.untried)
+            now >= self._last_resorts_at or not (self._requests or self._sources.untried)
         ):
-            if not self._answered_by:
+            if self._answered_by:
+                self._sources.last_resorts = []
+            elif self.chooser.add_further_guards(self._sources, now):
+                self._last_resorts_at = now + GUARDS_HEAD_START_S
+            else:
                 self._sources.untried += self._sources.last_resorts
                 self._source_count += len(self._sources.last_resorts)
-            self._sources.last_resorts = []
+                self._sources.last_resorts = []
         while self._sources.untried and (
             self._asks_all_sources or not self._requests or now >= self._next_source_at
         ):
@@ -216,6 +220,7 @@ class FetchRounds:
         self._answered_by = []
         self._sources = self.chooser.for_round(self._preferred, now)
         self._in_round, self._began, self._preferred = True, now, None
+        self._last_resorts_at = now + GUARDS_HEAD_START_S
         is_returning, self._has_rested = (
             self._has_rested or not (self._held.caught_up and self._held.current),
             False,

@@ -36,6 +36,7 @@ class RoundSources:
     # Those that are asked too, if no usual source has answered by then: authorities, or a relay's colleagues.
     last_resorts: list[AddressAndKey] = field(default_factory=list)
     guard_keys: list[bytes] = field(default_factory=list)
+    further_guards: list[AddressAndKey] = field(default_factory=list)  # See `add_further_guards`.
     has_both_families: bool = False  # Whether the round tries both IPv4 and IPv6.
 
 
@@ -53,6 +54,7 @@ class SourceChooser:
         self.is_user = caches is not None
         self.is_authority = authorities is not None
         self.sides_in_use: Callable[[], list[Side]] = lambda: [Side.DOWNLOAD]  # A user's node sets this.
+        self.answering_guards: Callable[[float], list[Relay]] = lambda now: []  # And this.
         # Whether the machine began with a route to IPv4, or has had an answer there. The first round sets it.
         self._has_had_ipv4: bool | None = None
         self._host = host
@@ -76,6 +78,16 @@ class SourceChooser:
             # an authority.
             del chosen.untried[1:]
         return chosen
+
+    def add_further_guards(self, chosen: RoundSources, now: float) -> bool:
+        """Adds the guards that answer but are not in use, ahead of any authority. Says whether it has."""
+        unasked = (
+            (one.address, one.key) for one in self.answering_guards(now) if one.key not in chosen.guard_keys
+        )
+        further = [source for source in unasked if source not in chosen.further_guards]
+        chosen.further_guards += further
+        chosen.untried += further
+        return bool(further)
 
     def other_relays(self) -> list[AddressAndKey]:
         """Returns a few relays for a relay to ask, because the authorities are busy or gone.

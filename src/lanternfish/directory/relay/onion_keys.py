@@ -44,7 +44,7 @@ class OnionKeys:
         self._keys = [PrivateKey(secret) for secret in split_into_parts(saved[16:], KEY_SIZE)]
         if not self._keys:
             self._rotate()
-        directory_client.on_list_in_use.append(lambda relays: self._follow_the_list(relays.serial))
+        directory_client.on_list_in_use.append(lambda relays, now: self._follow_the_list(relays.serial))
 
     @property
     def newest(self) -> bytes:
