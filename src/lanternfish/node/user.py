@@ -368,7 +368,7 @@ class UserNode:
 
     def _answering_guards(self, now: float) -> list[Relay]:
         """Returns the guards that have lately been reached, whether or not they are in use."""
-        linked, answering = self.links.open_outgoing_addresses(), []
+        linked, answering = self.links.open_outgoing_addresses(), list[Relay]()
         for paths in (self._circuits[side].paths for side in self._sides_in_use(now)):
             resting = [guard for guard in paths.guards.resting if paths.claim_guard(guard, now)]
             answering += (guard for guard in paths.sample if guard.address in linked or guard in resting)
