@@ -24,6 +24,7 @@ from lanternfish.daemon.page.playback import (
 from lanternfish.daemon.viewers import FIRST_TURN_S, MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
+from tests.client.test_hung_disks import hang as hang
 from tests.open_bugs import open_bug
 from tests.store.rig import put
 
@@ -472,3 +473,33 @@ def test_a_viewed_piece_is_shown_at_the_monthly_limit_although_the_next_is_absen
     reader.client.set_network_suspended(WaitingEvent("limit", "the limit is reached", None), reader.sim.now)
     reader.sim.run(5)
     assert reader.run(reader.api.player._read(manifest, 0, [0, 11], False)) == first
+
+
+def test_a_read_by_link_ends_when_the_homes_own_link_does(owner, link):
+    manifest = owner.run(owner.api.player.fetch_manifest(link))
+    owner.agree("share", path=str(put(owner.folder / "voices", {"a.txt": b"side B"})))
+    with pytest.raises(Refused, match="has changed"):
+        owner.run(
+            owner.api.player.fetch_piece(link, manifest, 2, [manifest.pieces_of_file(2)[0]]), timeout=20
+        )
+
+
+def test_a_download_on_a_hung_disk_does_not_keep_its_collection_from_being_read(owner, reader, hang):
+    link = reader.do("share", path=str(put(reader.folder / "voices", FILES)))["link"]
+    (nas := owner.folder / "nas").mkdir()
+    owner.do("get", link=link, to=str(nas))
+    hang()
+    assert read(owner, link, 2) == FILES["c.wav"]
+
+
+def test_a_download_that_is_gathering_an_earlier_edition_is_not_waited_for(owner, reader, link):
+    reader.call("configure", download_limit=20_000)
+    id = reader.call("get", link=link, to=str(reader.folder))["id"]
+    task = reader.client.transfers[id]
+    reader.sim.run_until(lambda: task.download and task.download.store, 60)
+    piece = task.manifest.pieces_of_file(2)[-1]
+    assert task.contents.can_supply_piece(2, piece)
+    task.download = SimpleNamespace(
+        closed=False, has_disk_trouble=False, store=None, is_reading_own_files=True
+    )
+    assert not task.contents.can_supply_piece(2, piece)

@@ -117,10 +117,17 @@ class PlaybackPieceReader:
             while id == link or self._link_of(id) == link:
                 if (parcel := await self._read(manifest, file, coming, shows_damage, may_hurry)) is not None:
                     return parcel
+                if id == link and not self._may_arrive(link):
+                    break
                 await self._host.sleep(POLL_INTERVAL_S)
         finally:
             self._awaited.remove(awaited)
         raise Refused("The collection has changed while it was being read. Open the file again.")
+
+    def _may_arrive(self, link: str) -> bool:
+        """A link of the home's own that has ended is not looked up, so it has no source left."""
+        has_source = self._client.seeds.roots_of(link) or self.downloads_of_link(link)
+        return bool(has_source or self.may_look_up(link))
 
     def progress_of(self, link: str) -> object:
         """Returns a value that changes whenever some of the collection arrives."""

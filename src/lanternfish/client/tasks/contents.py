@@ -89,7 +89,10 @@ class DownloadContents:
         """Returns whether the download has this piece of a chosen file, or will fetch it."""
         chosen = self._task.request.files
         is_held = piece in self.stored_pieces() and not self._task.missing_files_event
-        return (chosen is None or file in chosen) and (self.is_at_work if self._task.is_running else is_held)
+        # While it works through an earlier edition, it fetches nothing.
+        is_busy = bool((download := self._task.download) and download.is_reading_own_files) and not is_held
+        is_coming = self.is_at_work and not is_busy
+        return (chosen is None or file in chosen) and (is_coming if self._task.is_running else is_held)
 
     async def read_piece_for_playback(self, coming: list[int]) -> bytes | None:
         """Reads the first of the `coming` pieces for playback, or returns None if it has not arrived yet.
@@ -100,12 +103,12 @@ class DownloadContents:
         if download and (missing := [piece for piece in coming if piece not in held]):
             download.prioritise_pieces(missing, self._host.now)
         if coming[0] in held and download and download.store:
-            return await self._host.await_blocking_job(
+            return await self._host.await_job_unless_silent(
                 self._queue, partial(download.store.read_piece, coming[0])
             )
         if coming[0] in held and self._may_open_for_playback:
             self._playback_timer.set(self._host.now + PLAYBACK_STORE_IDLE_S)
-            return await self._host.await_blocking_job(
+            return await self._host.await_job_unless_silent(
                 self._queue, partial(self._playback_store.read_piece, self._task.request, coming[0])
             )
         return None

@@ -1,6 +1,7 @@
 """Reads or discards what a stopped download has on disk. Every function here blocks, so it runs as a job."""
 
 import contextlib
+from bisect import bisect_left
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
@@ -138,12 +139,13 @@ def match_patterns(manifest: Manifest, patterns: list[str]) -> dict[str, list[in
     wildcards, unless it begins with `LITERAL_NAME_PREFIX`.
     """
     paths = [composed("/".join(file.path)) for file in manifest.files]
+    in_order = sorted((f"{path}/", index) for index, path in enumerate(paths))
 
     def matches(pattern: str) -> list[int]:
-        named = f"{pattern.removeprefix(LITERAL_NAME_PREFIX).rstrip('/')}/"
-        # No path begins with the prefix, so a literal name matches nothing as a wildcard.
-        return [index for index, path in enumerate(paths) if f"{path}/".startswith(named)] or [
-            index for index, path in enumerate(paths) if fnmatchcase(path, pattern)
-        ]
+        name = pattern.removeprefix(LITERAL_NAME_PREFIX).rstrip("/")
+        first, end = (bisect_left(in_order, (name + after,)) for after in "/0")  # "0" follows "/".
+        if first < end or pattern.startswith(LITERAL_NAME_PREFIX) or not any(one in pattern for one in "*?["):
+            return sorted(index for _, index in in_order[first:end])
+        return [index for index, path in enumerate(paths) if fnmatchcase(path, pattern)]
 
     return {pattern: matches(composed(pattern)) for pattern in patterns}
