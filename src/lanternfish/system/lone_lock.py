@@ -11,6 +11,7 @@ import sys
 import threading
 from collections.abc import Callable
 
+_IS_LINUX = sys.platform == "linux"  # The call of this name on FreeBSD cannot unshare.
 _CLOSE_RANGE_UNSHARE = 2
 _LAST_DESCRIPTOR = ctypes.c_uint(-1)
 
@@ -35,7 +36,7 @@ def hold_apart(descriptor: int) -> Callable[[], None] | None:
             is_released.release()
         thread.join()
 
-    if sys.platform != "linux" or not hasattr(libc := ctypes.CDLL(None), "close_range"):
+    if not hasattr(libc := ctypes.CDLL(None), "close_range") or not _IS_LINUX:
         return None
     close_range, is_apart = libc.close_range, list[bool]()
     is_settled, is_released = threading.Lock(), threading.Lock()

@@ -10,7 +10,9 @@ _OWN_THREAD = Path("/proc/thread-self")
 
 def account() -> list[int]:
     """Returns the user and the group that own what this process makes. Windows lets in no other account."""
-    return [0, 0] if sys.platform == "win32" else [os.geteuid(), os.getegid()]
+    if sys.platform == "win32":
+        return [0, 0]
+    return [os.geteuid(), os.getegid()]
 
 
 def network_namespace() -> str:
@@ -19,7 +21,9 @@ def network_namespace() -> str:
 
 def view_of_files() -> str:
     """Returns a text that is equal in two processes only if each path gives both the same access."""
-    groups = [] if sys.platform == "win32" else sorted({*os.getgroups()})
+    groups: list[int] = []
+    if sys.platform != "win32":
+        groups = sorted({*os.getgroups()})
     return f"{_identity(_OWN_THREAD / 'ns/mnt')} {_identity(_OWN_THREAD / 'root')} {account()} {groups}"
 
 
