@@ -47,10 +47,10 @@ def test_the_source_asks_before_it_uses_what_such_a_python_lacks():
     found = [
         (path, *filter(None, groups))
         for path in Path(lanternfish.__file__).parent.rglob("*.py")
-        for groups in re.findall(uses, path.read_text())
+        for groups in re.findall(uses, path.read_text("utf-8"))
     ]
     assert found
-    assert [use for use in found if 'hasattr({1}, "{2}")'.format(*use) not in use[0].read_text()] == []
+    assert [use for use in found if 'hasattr({1}, "{2}")'.format(*use) not in use[0].read_text("utf-8")] == []
 
 
 @pytest.mark.slow
