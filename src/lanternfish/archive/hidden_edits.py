@@ -9,7 +9,7 @@ import operator
 from collections.abc import Mapping
 from pathlib import Path
 
-from lanternfish.archive.downloads import record_folder_of
+from lanternfish.archive.downloads import real_path_of, record_folder_of
 from lanternfish.manifest import PIECE_SIZE, shown
 from lanternfish.store import LOCAL_DISK, LocalCollection, StoreError
 from lanternfish.store.dates import ModificationTimes
@@ -22,7 +22,7 @@ def refuse_to_undo_hidden_edits(saved: LocalCollection, originals: Mapping[int, 
     """`originals` has the fetched copies of some of a download's files. Hold the download's lock."""
     dates, edited = ModificationTimes(LOCAL_DISK, record_folder_of(saved), saved.manifest), []
     for file, original in originals.items():
-        entry = LOCAL_DISK.stat(path := LOCAL_DISK.resolve(saved.path_of(file)))
+        entry = LOCAL_DISK.stat(path := real_path_of(saved, file))
         # The repair of any other file has been confirmed.
         is_unasked = entry and not dates.may_be_edited(file, entry)
         if entry and is_unasked and dates.may_be_written(path, entry) and _looks_edited(path, original):
