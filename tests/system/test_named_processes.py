@@ -109,3 +109,14 @@ def test_another_account_cannot_hide_a_process_on_a_system_with_no_list_of_locks
         assert system.find_named_process(name.encode()) is None
         with named_process(name, 0, like_macos) as pid, named_process(name, STRANGER, like_macos):
             assert system.find_named_process(name.encode()) == pid
+
+
+@needs_root
+def test_a_process_is_found_although_one_reading_of_the_locks_skips_it(monkeypatch):
+    name, readings = os.urandom(8).hex(), iter(["", ""])
+    real = SimpleNamespace(
+        exists=lambda: True, read_text=lambda: next(readings, Path("/proc/locks").read_text())
+    )
+    with named_process(name, STRANGER), named_process(name, 0) as pid, named_process(name, STRANGER):
+        monkeypatch.setattr("lanternfish.system.posix._LIST_OF_LOCKS", real)
+        assert system.find_named_process(name.encode()) == pid

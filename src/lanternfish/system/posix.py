@@ -44,6 +44,7 @@ _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
 # These locks belong to an open file. An ordinary one ends when the process closes any copy of the file.
 _F_OFD_SETLK, _F_OFD_GETLK = (37, 36) if sys.platform == "linux" else (90, 92)
 _LIST_OF_LOCKS = Path("/proc/locks")
+_READINGS_OF_LOCKS = 8
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
@@ -454,11 +455,13 @@ def _holders_of_byte(folder: Path, offset: int) -> Iterator[int]:
             return
         if (lock["start"], lock["length"]) == (offset, 1):
             yield lock["pid"]
-        # That call reports only one lock, which may hide others. Linux lists them all.
-        for line in _LIST_OF_LOCKS.read_text().splitlines():
-            *_, pid, _file, first, last = line.split()
-            if first == last == str(offset):
-                yield int(pid)
+        # That call reports only one lock, which may hide others. Linux lists them all, but skips some
+        # whenever any lock on the machine is released during the reading.
+        for _ in range(_READINGS_OF_LOCKS):
+            for line in _LIST_OF_LOCKS.read_text().splitlines():
+                *_others, pid, _file, first, last = line.split()
+                if first == last == str(offset):
+                    yield int(pid)
 
 
 def _real_user_of(pid: int) -> int:
