@@ -18,6 +18,7 @@ already, or may not write beside itself, as under the shipped systemd unit, is s
 
 **Test.** `test_a_download_waits_for_a_dead_relay_rather_than_meet_at_a_former_guard` and `test_a_download_never_meets_at_a_former_guard` in
 `tests/onion/test_seed_guards.py`, and `tests/runtime/test_former_guards.py`.
+What is still open is shown by the strict expected failure `test_a_home_that_is_a_mount_point_knows_its_former_guards_once_it_is_emptied`.
 
 **Cost.** With two or three `seed` relays, a hidden seeder has one lane fewer, and is unreachable for a minute if the others fail. A home that has used every `seed`
 relay cannot download from public seeders until another is listed. That includes homes that shared under release 0.2.0 in a network with three or fewer. The file

@@ -30,6 +30,7 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.store import KEEP_STORED_RULES, SharedPath, StoreError
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
+from tests.open_bugs import open_bug
 from tests.store.rig import link, linux_only, put, rot
 
 # ruff: noqa: F811
@@ -145,6 +146,15 @@ def test_nobody_accepts_unasked_the_loss_of_a_withdrawn_file_that_had_been_kept(
     for _ in range(2):
         shelf.share(person=True)
         assert shelf.unsound() == ["private/master"]
+
+
+@open_bug("verify_wants_a_withdrawn_file_back")
+def test_nor_the_loss_of_one_just_after_its_withdrawal(shelf):
+    shelf.share({"private/master": b"master"})
+    shelf.share(exclude=("private",), person=True)
+    (shelf.path / "private/master").unlink()
+    shelf.share(person=True)
+    assert shelf.unsound() == ["private/master"]
 
 
 def test_a_person_accepts_only_the_deletion_of_a_withdrawn_file_and_only_if_it_had_gone(shelf):
@@ -728,7 +738,7 @@ def test_a_collection_that_comes_back_brings_what_was_accepted_elsewhere(tmp_pat
     def by_real_path(disk, accept=False):
         options = FixityCheckOptions(repair=False, accept=accept)
         check = FixityCheck(shelf.library, tmp_path / disk / "voices", options)
-        return check.verify_and_log()["missing"]
+        return check.verify_and_log()["accepted" if accept else "missing"]
 
     (shelf := LinkedShelf(tmp_path)).share()
     by_real_path("first")
@@ -737,6 +747,8 @@ def test_a_collection_that_comes_back_brings_what_was_accepted_elsewhere(tmp_pat
         shelf.share()
         put(shelf.path, {disk: b"new"})
         shelf.unsound(accept=True)
+    with pytest.raises(StoreError, match="damaged or lost"):
+        by_real_path("first")
     assert not by_real_path("first", accept=True)
     shelf.point_at("first")
     if is_shared_again:

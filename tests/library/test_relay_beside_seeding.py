@@ -9,6 +9,7 @@ from lanternfish.library.volunteering import Volunteer, load_terms, store_terms
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import copy_of, put_back
 from tests.library.rig import change_kind, offer
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -44,3 +45,9 @@ def test_a_home_whose_relay_has_joined_a_network_seeds_hidden_only_on_its_owners
         offer(testimony, home.path)
     (home.of_own_relay.path / "relay.db").unlink()
     offer(testimony, home.path)
+
+
+@open_bug("hidden_seeding_follows_a_relay_at_once", pytest.fail.Exception)
+def test_another_home_on_the_same_machine_seeds_nothing_hidden_beside_the_relay(tmp_path, home):
+    with pytest.raises(Refused):
+        offer(put(tmp_path / "testimony", {"a": b"testimony"}), tmp_path / "second home")

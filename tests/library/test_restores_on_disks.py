@@ -42,7 +42,7 @@ WAYS = {
         "btrfs subvolume delete home; btrfs subvolume snapshot monday home; btrfs subvolume delete monday",
     ),
 }
-FULL_AT = "no step", "exclusion", "first use", "confirmation"
+FULL_AT = "no step", "exclusion", "first use", "confirmation", "plain confirmation"
 
 
 def sh(script, folder, *arguments):
@@ -68,7 +68,11 @@ def full(disk):
     sh("sync -f .", disk)
 
 
-def restore(root, way, full_at):
+def has_hard_link(kind, way):
+    return kind != "exfat" and way != "snapshot"
+
+
+def restore(root, kind, way, full_at):
     def step(name):
         return full(root / "disk") if name == full_at else contextlib.nullcontext()
 
@@ -79,7 +83,7 @@ def restore(root, way, full_at):
     daemon = Library(Home(place / "home"), for_daemon=True)
     for name in "maps", "voices":
         share(daemon, root / name)
-    has_hard_link = (place / "home" / WITNESS_FILE).exists()
+    assert (place / "home" / WITNESS_FILE).exists() == has_hard_link(kind, way)
     sh(back_up, place, backups)
     exclusion, is_excluded = ExcludeFiles(str(root / "voices"), ["names"]), False
     with step("exclusion"):
@@ -92,16 +96,17 @@ def restore(root, way, full_at):
     daemon = Library(Home(place / "home"), for_daemon=True)
     is_noticed = not describe_home(daemon).confirmed
     would_be_held = all(one.stopped for one in describe_home(daemon).transfers)
-    with step("confirmation"):
-        confirm_home(daemon, up_to_date=not has_hard_link)
-    confirm_home(daemon, up_to_date=not has_hard_link)
+    up_to_date = not has_hard_link(kind, way) and full_at != "plain confirmation"
+    with step("confirmation"), step("plain confirmation"):
+        confirm_home(daemon, up_to_date=up_to_date)
+    confirm_home(daemon, up_to_date=up_to_date)
     served = [
         Path(link.root).name
         for link in daemon.database.choices.links_to_serve.values()
         if not link.exclusions.excludes(("names",))
     ]
     shutil.rmtree(place)
-    assert would_be_held != has_hard_link
+    assert would_be_held != has_hard_link(kind, way)
     return {"is_noticed": is_noticed, "served": served}
 
 
@@ -115,7 +120,9 @@ def main(kind, root):
         return None
     try:
         ways = [way for way in WAYS if way != "snapshot" or kind == "btrfs"]
-        return {", full at ".join(case): restore(root, *case) for case in itertools.product(ways, FULL_AT)}
+        return {
+            ", full at ".join(case): restore(root, kind, *case) for case in itertools.product(ways, FULL_AT)
+        }
     finally:
         sh("umount -l disk", root)
 
@@ -129,7 +136,9 @@ def test_a_restore_is_noticed_and_then_only_what_was_not_excluded_is_served(tmp_
     command = ["unshare", "-m", sys.executable, "-m", __name__, kind, tmp_path]
     if (outcomes := json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))) is None:
         pytest.skip(f"{kind} cannot be mounted here")
-    assert outcomes == {case: {"is_noticed": True, "served": ["maps"]} for case in outcomes} != {}
+    held = {case for case in outcomes if "plain" in case and not has_hard_link(kind, case.partition(",")[0])}
+    served = {case: [] if case in held else ["maps"] for case in outcomes}
+    assert outcomes == {case: {"is_noticed": True, "served": served[case]} for case in outcomes} != {}
 
 
 if __name__ == "__main__":

@@ -36,6 +36,7 @@ from tests.client.test_restored_homes import (
     is_confirmed,
 )
 from tests.library.rig import change_kind, offer
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -294,6 +295,13 @@ def test_a_backup_is_held_if_its_home_could_have_changed_where_its_record_was_hi
                 exclude(home, folder, "a")
         confirm_home(library := Library(Home(put_back(backup, home))), up_to_date=up_to_date)
     assert bool(library.database.choices.record_at(folder).copy_hold) != up_to_date
+
+
+@open_bug("sandbox_leaves_a_stale_record")
+def test_a_backup_is_held_if_a_copy_has_excluded_a_file_elsewhere(tmp_path, home, folder, backup):
+    confirm_home(Library(Home(elsewhere := copy_of(backup, tmp_path / "server/home"))))
+    exclude(elsewhere, folder, "a")
+    assert after_confirming(put_back(backup, home)) != (False, [])
 
 
 def test_so_does_one_that_is_restored_into_its_sandbox(home, folder, backup):

@@ -8,6 +8,7 @@ from lanternfish import system
 from lanternfish.runtime import Refused
 from lanternfish.runtime.former_guards import MAX_FORMER_GUARDS, FormerGuards
 from tests.library.rig import offer
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 IDS = [bytes([number]) * 16 for number in range(MAX_FORMER_GUARDS + 2)]
@@ -52,6 +53,16 @@ def test_a_home_that_is_a_mount_point_begins_no_hidden_seeding_but_a_folder_in_i
     with pytest.raises(Refused, match=r"--home .*home"):
         offer(papers, home.parent)
     offer(papers, home)
+    FormerGuards(home).add(IDS[0])
+    shutil.rmtree(home)
+    home.mkdir()
+    assert FormerGuards(home).read() == IDS[:1]
+
+
+@open_bug("download_meets_at_a_former_guard")
+def test_a_home_that_is_a_mount_point_knows_its_former_guards_once_it_is_emptied(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanternfish.store.mounts.is_mounted_volume", lambda path: path.name == "home")
+    (home := tmp_path / "home").mkdir()
     FormerGuards(home).add(IDS[0])
     shutil.rmtree(home)
     home.mkdir()
