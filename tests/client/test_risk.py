@@ -307,7 +307,7 @@ def test_a_torn_end_of_the_homes_log_voids_no_later_pass_in_another_log(reader, 
         reader.sim.run(10)
         assert reader.call("summary", id=id)["fixity"]["state"] == state
         reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
-    assert len([*fixity_check.FixityLog(reader.home / check_logs.FIXITY_LOG_NAME).read_entries()]) == 2
+    assert len([*check_logs.FixityLog(reader.home / check_logs.FIXITY_LOG_NAME).read_entries()]) == 2
 
 
 @pytest.mark.parametrize("fault", ["torn", "unreadable"])
