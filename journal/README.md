@@ -96,6 +96,7 @@ If you read only a few entries, read these five:
 | [Jobs of many queues take turns](many-threads.md) | Why a restart with thousands of collections spent its time in the kernel. |
 | [Ordinary days](ordinary-days.md) | What slows steady arrivals of mixed sizes, and how was the controller tuned for them? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |
+| [Jams](jams.md) | Why does a crowd jam its guards before it has any connection, and which design ends that? |
 | [The scheduler's rules](scheduler-rules.md) | Which rules of the fair queue and the grants measurably help? |
 | [Switching rules off](rules-off.md) | Which of the download heuristics measurably help? |
 | [Avoiding bad relays](going-round-trouble.md) | How does a download move away from a relay that has died or slowed? |

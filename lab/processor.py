@@ -38,6 +38,12 @@ CRYPTO_COSTS_S: dict[tuple[object, str], float] = {
     (SigningKey, "sign"): 22e-6,
 }
 
+# A process that shares its core runs for about this long at a stretch, and then waits for the others.
+SLICE_S = 0.004
+# It begins each slice with cold caches, and so needs this many times as long. That is fitted to real guards
+# with 4% of a core (journal/jams.md). Each turn also has a fixed cost.
+COLD_CACHE_FACTOR, TURN_COST_S = 2.5, 30e-6
+
 # A relay's process stands still this often a second for each Mbit/s of its uplink, up to a limit, because a
 # busier process loses its processor more often. journal/catching-up.md has the measurements.
 PAUSES_PER_MBIT, MAX_PAUSES_PER_S, MEAN_PAUSE_S = 0.25, 30.0, 0.006
@@ -131,6 +137,55 @@ class CpuLimitedMachine(Machine):
             self._simulator._send(self, host.outbox, self._free_at)
             host.outbox.clear()
         super()._end_turn()
+
+
+class StarvedMachine(CpuLimitedMachine):
+    """A simulated machine whose node gets only the part `cores` of a core, in slices.
+
+    As in the real event loop, a turn reads one batch, looks at the clock again, fires its timers, and only
+    then sends. The process may lose the core after each of those steps.
+    """
+
+    _used_s = 0.0  # The processor time used since the process last lost the core.
+    _began_at: float | None = None  # When the present turn began, if it has yet to fire its timers.
+    _moved = 0
+    _rests_until = 0.0
+
+    def _work(self, now: float) -> None:
+        host, pacer = self.host, self._pacer
+        _Meter.seconds = 0.0
+        if self._began_at is None:
+            self._began_at, host.stamps_arrivals = now, True
+            if now >= pacer.review_at:
+                pacer.update_load_estimate(self._moved, now)
+            batch = min(len(self._socket), MAX_RECEIVE_BATCH)
+            for _ in range(batch):
+                (datagram, source, _destination), host.arrived_at = self._socket.popleft()
+                self.node.receive(datagram, source, now)
+            host.arrived_at = math.inf
+            self._rests_until = now + pacer.turn * (batch < MAX_RECEIVE_BATCH)
+            self._free_at = self._spend(batch, now)
+        else:
+            began_at, self._began_at = self._began_at, None
+            host.timers.fire_due_timers(now)
+            sent_at = self._spend(len(host.outbox), now)
+            self._simulator._send(self, host.outbox, now)
+            host.outbox.clear()
+            pacer.busy += sent_at - began_at
+            pacer.record_wakeup_lateness(sent_at - now)
+            self._free_at = max(sent_at, 0 if host.timers.has_work_left else self._rests_until)
+            Machine._end_turn(self)
+            return
+        self._resume_at = self._free_at
+        self._simulator._schedule(self._free_at, self._resume, None)
+
+    def _spend(self, datagrams: int, now: float) -> float:
+        """Returns when a step that has moved so many datagrams is over."""
+        took = COLD_CACHE_FACTOR * (_Meter.seconds + DATAGRAM_COST_S * datagrams + TURN_COST_S / 2)
+        self._moved += datagrams
+        self.busy_s += took
+        slices, self._used_s = divmod(self._used_s + took, SLICE_S)
+        return now + took + slices * SLICE_S * max(0, 1 / self.cores - 1)
 
 
 class PausingMachine(Machine):
