@@ -45,6 +45,16 @@ def test_relays_cannot_claim_a_longer_round_trip_than_the_build_took(monkeypatch
     assert attempt.circuit.rtt <= attempt.took
 
 
+def test_a_tiny_upload_limit_never_gives_a_circuit_less_than_its_paths_round_trip():
+    """The limit postpones the timeouts. A negative round trip then crashed the download."""
+    bed = CircuitTestbed()
+    bed.build()
+    bed.user.links.uplink.ceiling = 8000
+    attempts = [bed.begin() for _ in range(12)]
+    bed.sim.run_until(lambda: all(attempt.took for attempt in attempts))
+    assert min(attempt.circuit.rtt for attempt in attempts) >= 0.3
+
+
 def test_circuit_builds_succeed_on_the_lossiest_links():
     attempts = [CircuitTestbed(seed, WORST).build() for seed in range(60)]
     assert sum(attempt.reply is not None for attempt in attempts) >= 57

@@ -127,7 +127,8 @@ class Circuit:
         self._sealers: list[CellEncryptor] = []  # The innermost layer comes first.
         self._openers: list[CellDecryptor] = []  # The outermost layer comes first.
         self._size = onion_layer_size(min(len(path), ONION_LAYERS) - 1)
-        self._started_at = self._heard_at = self._sent_at = now
+        self._built_at = self._heard_at = self._sent_at = now
+        self._started_at = now  # Timeouts count from this time, which a tiny upload limit postpones.
         self._ping_after_s = CIRCUIT_KEEPALIVE_S
         self._unanswered_pings = 0  # Reset whenever a cell arrives from the last hop.
         self._pinged_at = now
@@ -265,7 +266,7 @@ class Circuit:
         # The round-trip time is estimated from the hops' reports. The measured build time includes link
         # handshakes and retransmissions, so it serves only as an upper bound.
         reported = self._link.rtt + self._secret_delay_s + sum(report.rtt for report in reports)
-        self.rtt = min(reported, now - self._started_at)
+        self.rtt = min(reported, now - self._built_at)
         self.loads = tuple(report.load for report in reports)
         self.is_open = self.has_opened = True
         self._heard_at = self._sent_at = now
