@@ -159,7 +159,7 @@ def test_a_disk_that_fills_while_an_edition_is_read_leaves_the_last_one_announce
     assert owner.call("summary", id=id)["name"] == "Another"
 
 
-def test_a_check_still_reports_its_result_after_its_command_has_exited(owner, voices):
+def test_a_check_ends_with_its_command_and_the_next_one_reports_the_damage(owner, voices):
     owner.do("share", path=voices)
     put(owner.folder / "holdings" / "voices", {"tape": b"edited since"})
     owner.machine.job_seconds = 1
@@ -167,6 +167,9 @@ def test_a_check_still_reports_its_result_after_its_command_has_exited(owner, vo
     owner.sim.run(1.5)
     follower.close(owner.sim.now)
     owner.sim.run(20)
+    assert owner.call("summary", id="voices")["fixity"]["state"] == "unchecked"
+    assert not owner.client.one_shot_tasks
+    owner.stream("inspect", path=voices)
     assert (
         owner.call("summary", id="voices")["fixity"]["state"] == "damaged" and not owner.client.one_shot_tasks
     )

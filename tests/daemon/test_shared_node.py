@@ -63,6 +63,17 @@ def test_a_bug_in_one_sessions_work_fails_only_that_session(tmp_path, join, monk
     assert first.runner and first.send_request(DescribeHome())["confirmed"]
 
 
+def test_a_failed_session_keeps_its_cause_whatever_its_node_says_afterwards(join):
+    join()
+    guest = join()
+    with guest._lock:  # Its thread must not answer for the node meanwhile.
+        id, replies = guest._post({"op": "finish", "stream": ""})
+        guest._hear({"error": "the cause"})
+        guest._hear({"id": id, "error": "closed"})
+    with pytest.raises(Refused, match="the cause"):
+        guest._await((id, replies), print, math.inf)
+
+
 def test_work_waits_while_the_system_has_no_thread_for_it(tmp_path, join, monkeypatch):
     def start(thread):
         if next(refusals, None):

@@ -439,6 +439,8 @@ class HomeNode:
         if message.get("reason") == standpoint.REASON and (self._claim or self._claim_node()):
             return  # What was refused goes to the next node.
         with self._lock:
+            if self._failure:  # A session that has failed says of any later message only that it is closed.
+                return
             if asked := self._unanswered.pop(message.get("id", -1), None):
                 asked[1].put(message)
             elif "error" in message and "id" not in message:  # The node has refused the session itself.
