@@ -25,6 +25,10 @@ Mirrors, gateways, a former publisher and readers who seed all watch the pointer
 all the relays that it can reach. [The earlier design](silence-is-no-answer.md) made do with less so that four dead ring relays would not stop a catalogue. They now do, until
 they are delisted.
 
+One exception is a trade-off. A running publisher has listened ever since a quorum answered, so it signs on less, and after a minute even on no answer, unless its own line
+has failed. The strict rule was built first. It stopped publications and takedowns whenever four ring relays were cut off, which the fault tests forbid. In exchange, the
+publisher can sign over another computer's edition that was stored only at relays which it has not been able to read since. One that starts or resumes still needs a quorum.
+
 ## What a pointer says
 
 | option | outcome |

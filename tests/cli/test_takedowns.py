@@ -51,6 +51,16 @@ def test_a_refused_command_waits_until_its_takedown_has_been_announced(
     assert listed(reader, catalogue).keys() == {"maps"}
 
 
+def test_a_command_says_that_mirrors_have_not_been_told_while_the_publication_is_paused(archivist, folders):
+    archivist.daemon()
+    archivist.ask(*PUBLISH, *folders)
+    DaemonClient(Home(archivist.home)).change("pause", id=archivist.transfer(kind="publish")["id"])
+    for _ in range(2):
+        done = archivist.run(*PUBLISH, "--keep", "--exclude", folders[0] / "a", f"{folders[1]}-typo")
+        assert done.returncode and "voices" in done.stderr
+        assert "Mirrors have not been told, since the publication is paused" in done.stderr
+
+
 def mirrored_publication(archivist, reader, folders):
     """Returns a publishing command and its mirror, once the one has heard from the other."""
     publisher = archivist.start(*PUBLISH, *folders)

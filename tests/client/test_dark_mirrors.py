@@ -358,6 +358,21 @@ def test_nothing_is_served_or_signed_on_the_word_of_less_than_a_quorum(scene, ro
     assert works()
 
 
+@pytest.mark.parametrize("pause_s", [0, 70])
+def test_a_publisher_signs_without_a_quorum_only_if_it_was_listening_until_then(scene, pause_s):
+    owner, read = scene.owner, _RingReader._read
+    scene.sim.run(15)
+    with mock.patch.object(_RingReader, "_read", lambda one, _, now: read(one, b"", now)):
+        if pause_s:
+            owner.call("pause", id="Harbour")
+            scene.sim.run(pause_s)
+        owner.call("publish", keep=True)
+        scene.sim.run(45)
+        assert owner.client.choices.published_edition.number == 1
+        scene.sim.run(45)
+        assert owner.client.choices.published_edition.number == (1 if pause_s else 2)
+
+
 def test_a_gateway_at_its_monthly_limit_offers_what_it_holds_and_hears_of_takedowns(scene):
     scene.mirror()
     scene.gateway()

@@ -233,12 +233,12 @@ def seeding_follower(owner, reader, *paths):
 def test_a_follower_stops_seeding_when_it_hears_and_can_resume(owner, reader, voices, maps, corrects):
     catalogue, download = seeding_follower(owner, reader, voices, maps)
     if corrects:  # The follower never sees the edition without the collection.
-        reader.kill()
+        reader.machine.pause()
     owner.call("exclude", path=voices, exclude=["*.csv"])
     announced(owner)
     if corrects:
         owner.do("publish", keep=True)
-        reader.start()
+        reader.machine.resume()
     reader.sim.run(45)
     assert not served(reader) and (reader.folder / "voices/interviews/names.csv").exists()
     assert [one["catalogue"] for one in reader.events if one["event"] == "taken_down"] == [catalogue]

@@ -270,7 +270,9 @@ class CatalogueMirror:
             return not self._permit.lacked_change
 
         while True:
-            await self._news.wait_until(lambda: self._permit.served_version and not has_caught_up())
+            await self._news.wait_until(
+                lambda: self._permit.served_version and (self._closed or not has_caught_up())
+            )
             while not await self._news.wait_until(has_caught_up, ANNOUNCED_WHILE_DARK_S):
                 self._closed = {uri for uri in self._items if not self._permit.spares(uri)}
                 whole = self._unchecked | (self._closed & self.saved.keys())
@@ -289,6 +291,8 @@ class CatalogueMirror:
         ):
             if not self._edition():
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+        links = (link for one in self._listed() for link in one.links) if self.darkness else ()
+        self._closed = {uri for uri in map(ShareUri.parse, links) if not self._permit.spares(uri)}
 
     def _listed(self) -> tuple[CatalogueEntry, ...]:
         return edition[1].collections if (edition := self._edition()) else ()
