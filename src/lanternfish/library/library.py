@@ -16,7 +16,6 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from lanternfish import system
 from lanternfish.library import followed_takedowns, rounds, taken_back
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
@@ -55,7 +54,7 @@ from lanternfish.library.requests import (
     exclusion_rules_by_path,
     takes_something_back,
 )
-from lanternfish.library.reserve import DISK_RESERVE_BYTES, DISK_RESERVE_FILE
+from lanternfish.library.reserve import make_reserve, release_reserve
 from lanternfish.library.roles import MirrorRole, SeedingRoles, seeding_roles_of
 from lanternfish.library.stated_rules import bind_rules
 from lanternfish.library.validation import (
@@ -506,7 +505,7 @@ class Library:
     @contextlib.contextmanager
     def using_reserve(self) -> Iterator[None]:
         if self.database.for_daemon:
-            (self.home.path / DISK_RESERVE_FILE).unlink(missing_ok=True)
+            release_reserve(self.home)
         try:
             yield
         finally:
@@ -514,11 +513,7 @@ class Library:
 
     def _make_reserve(self) -> None:
         if self.database.for_daemon:
-            with contextlib.suppress(OSError):
-                system.ensure_owner_only_file(self.home.path / DISK_RESERVE_FILE)
-                system.write_file_at_offset(
-                    self.home.path / DISK_RESERVE_FILE, 0, os.urandom(DISK_RESERVE_BYTES), DISK_RESERVE_BYTES
-                )
+            make_reserve(self.home)
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:
