@@ -11,7 +11,9 @@ from unittest.mock import patch
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.edition_watch import EditionWatch
+from lanternfish.client.events import ShareAnnounced
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
+from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.directory import Side
 from lanternfish.directory.authority.voting import Voting
 from lanternfish.directory.client import PathSelector, guard_sample
@@ -27,7 +29,6 @@ from lanternfish.store import LocalDisk, PieceStore, SharedPath
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
 from lanternfish.swarm.download import ConnectionPool, Download
-from lanternfish.swarm.upload import Seeding
 
 Patch = contextlib.AbstractContextManager[Any]
 
@@ -110,10 +111,11 @@ def says_nothing() -> Patch:
 
 
 def gives_another_link() -> Patch:
-    def report(real, seeding, event, **fields):
-        seeding._host.report(event, name=seeding.manifest.name, link=str(ShareUri(bytes(32), 100)))
+    def emit(real, task, event):
+        wrong = str(ShareUri(bytes(32), 100))
+        real(task, ShareAnnounced(event.name, wrong) if isinstance(event, ShareAnnounced) else event)
 
-    return around(Seeding, "_report", report)
+    return around(SeedingTask, "emit_event", emit)
 
 
 def queues_without_limit() -> Patch:

@@ -43,7 +43,7 @@ def attack(setting: Setting, seeding: bool) -> Result:
 
     with running(setting) as net, ExitStack() as patches:
         for module in () if setting.fixed else (placement, lookup):
-            patches.enter_context(patch.object(module, "DEFER_UNTIL_CONFIRMED", b""))
+            patches.enter_context(patch.object(module, "ring_request_ending", lambda day: b""))
         sim, uris = net.sim, [uri_for(number) for number in range(COLLECTIONS)]
         secret = sim.random.choice(uris)
         victim = Seeder(net) if seeding else Downloader(net, secret)

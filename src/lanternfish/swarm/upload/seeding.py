@@ -95,8 +95,8 @@ class Seeder:
     def __init__(self, host: Host, uplink: Uplink) -> None:
         self.host = host
         self.cache = ParcelCache()
-        # Set by a publisher. It returns its signature for a seeding of its catalogue, or else nothing.
         self.is_permitted: Callable[[float], bool] = lambda now: True
+        # Set by a publisher. It returns its signature for a seeding of its catalogue, or else nothing.
         self.voucher_for: Callable[[Seeding], bytes] | None = None
         self.proofs = ProofReader(host)
         self.crowds: Crowds[Seeding] = Crowds()
