@@ -213,6 +213,20 @@ def test_an_introduction_can_go_over_a_connection_and_works_once():
     assert seeder.host.drops["introduction repeated"] == 1
 
 
+def test_an_introduction_that_found_no_room_works_once_when_it_is_sent_again():
+    world, seeder, offer = seeded(10)
+    downloader = Downloader(world)
+    world.sim.run_until(lambda: downloader.node.directory_client.current)
+    passed = []
+    downloader.meet(offer.descriptor, via=lambda introduction, now: passed.append(introduction))
+    world.sim.run_until(lambda: passed, 5)
+    offer._admit = Mock(side_effect=[None, b"welcome"])
+    for _ in range(3):
+        offer.answer_introduction(passed[0], world.sim.now)
+    assert seeder.host.drops["introduction not admitted"] == seeder.host.drops["introduction repeated"] == 1
+    world.sim.run_until(lambda: downloader.connections, 5)
+
+
 def test_an_introduction_does_not_work_again_after_the_seeder_restarts():
     world, seeder, offer = seeded(10)
     downloader, passed = Downloader(world), []

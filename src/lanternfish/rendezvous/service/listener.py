@@ -304,11 +304,11 @@ class SeederListener:
         if rendezvous_point is None or (self._public and rendezvous_point.side is not Side.SEED):
             return "rendezvous point not allowed"
 
-        self._replay_cache[replay_key] = None
-        evict_oldest_entries(self._replay_cache, REPLAY_CACHE_INTRODUCTIONS)
         greeting = offer._admit(invitation.hello, now)
         if greeting is None:
-            return "introduction not admitted"
+            return "introduction not admitted"  # It is not remembered, so its downloader's retry counts.
+        self._replay_cache[replay_key] = None
+        evict_oldest_entries(self._replay_cache, REPLAY_CACHE_INTRODUCTIONS)
         try:
             keys, reply = responder.reply(greeting, self._host.random)
         except Malformed:
