@@ -9,8 +9,7 @@ introduction after 3 s.
 **Cause.** The seeder remembered an introduction as a replay before it asked whether there was room. Its second copy and its retry
 were therefore dropped.
 
-**Fix.** Only an admitted introduction is remembered, so each is still answered at most once. An introduction point that replays a
-refused one gains nothing that it would not by delivering it late. In the simulator, with seeds 1 to 10, the last reader took 66,
+**Fix.** Only an admitted introduction is remembered, so each is still answered at most once. In the simulator, with seeds 1 to 10, the last reader took 66,
 31, 8, 8, 19, 54, 8, 8, 19 and 8 s before, and 7, 6, 6, 8, 4, 4, 6, 3, 9 and 6 s after. It has not been measured on real
 processes.
 
@@ -19,5 +18,7 @@ and the unchanged test that found it.
 
 **Cost.** A crowded seeder does the handshake's first step for each copy of an introduction that it refuses, and not only for the
 first.
+A hostile introduction point can replay a refused one for about a day, until it is admitted. That can displace one reader, and start
+one useless circuit. Before, delivering it late gave that relay a single try.
 
 **Failed attempts.** None.
