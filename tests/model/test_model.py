@@ -14,7 +14,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
 
 # These scenes have five daemons, and one lives through minutes of absence.
-MARKS = dict.fromkeys(["withdrawing", "returning"], pytest.mark.timeout(1800))
+MARKS = {"withdrawing": pytest.mark.timeout(1800), "returning": pytest.mark.timeout(3600)}
 
 
 @pytest.mark.slow

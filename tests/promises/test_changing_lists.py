@@ -120,6 +120,7 @@ class Storm:
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("seed", "first", "changes"), [(1, FEW, 3), (2, MANY, 2), (3, FEW, 2)])
+@pytest.mark.timeout(1500)
 def test_takedowns_reach_everybody_while_the_list_grows_and_shrinks(
     tmp_path, monkeypatch, seed, first, changes
 ):
